@@ -57,6 +57,9 @@ MAX_PLAIN_BODY_BYTES = 64  # Outside /admin, the only body is a number.
 MAX_PLAIN_PATH_CHARS = 64
 WAITS_TOLD = 16  # How often in `--max-queue-s` a front hears how long each of its streams has been queued.
 PACE_EVERY_S = 0.1  # For a stream whose tokens are being held back.
+# With so many streams, tokens between a stream's first and its last are gathered for that long. A frame and a
+# wake-up for each ring's step would cost both ends more than the tokens do: journal/front-costs.md.
+MANY_STREAMS, GATHER_S = 400, 0.02
 MAX_REPLIES_BYTES = 128 * 2**20  # Waiting, for all fronts of all pools.
 
 _REPLIES = Backlog(MAX_REPLIES_BYTES)
@@ -115,12 +118,14 @@ class _Link:
     uploads: dict[int, bytearray] = field(default_factory=dict)
     queued: dict[int, Record] = field(default_factory=dict)  # As far as the front knows.
     paced: dict[int, asyncio.TimerHandle] = field(default_factory=dict)
+    gathered: dict[int, None] = field(default_factory=dict)  # Those with tokens that have yet to be sent.
 
     def end(self, ticket: int) -> None:
         self.readers.pop(ticket, None)
         self.admitted.pop(ticket, None)
         self.uploads.pop(ticket, None)
         self.queued.pop(ticket, None)
+        self.gathered.pop(ticket, None)
         if timer := self.paced.pop(ticket, None):
             timer.cancel()
         if stack := self.open.pop(ticket, None):
@@ -133,6 +138,7 @@ class Fronts:
         self._links: dict[Connection, _Link] = {}
         self._granted: dict[Hashable, tuple[_Link, int]] = {}  # Each open stream's link and ticket.
         self._waits_told_s = 0.0
+        self._gathering: asyncio.TimerHandle | None = None
         self.hung: set[str] = set()  # Those that fell silent with requests open, and have not been back.
 
     @property
@@ -296,8 +302,22 @@ class Fronts:
         admitted.on_accepted(reader.record)
         room_slots, queued_s = int(reader.record.room_slots), self._queued_s(link, start.ticket)
         link.channel.send(Accepted(start.ticket, reader.cached_tokens, grant, room_slots, queued_s))
-        reader.on_news = partial(self._pass_on, link, start.ticket)
+        reader.on_news = partial(self._on_news, link, start.ticket)
         reader.on_news()
+
+    def _on_news(self, link: _Link, ticket: int) -> None:
+        if len(self._granted) < MANY_STREAMS or not link.readers[ticket].is_midway:
+            return self._pass_on(link, ticket)
+        link.gathered[ticket] = None
+        self._gathering = self._gathering or self._loop.call_later(GATHER_S, self._pass_on_gathered)
+
+    def _pass_on_gathered(self) -> None:
+        self._gathering = None
+        for link in list(self._links.values()):
+            tickets, link.gathered = link.gathered, {}
+            for ticket in tickets:
+                if ticket in link.readers:
+                    self._pass_on(link, ticket)
 
     def _pass_on(self, link: _Link, ticket: int) -> None:
         reader = link.readers[ticket]

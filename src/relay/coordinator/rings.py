@@ -58,6 +58,12 @@ class Reader:
         return record.outgrown_slots > 0 or (self.resumed > 0 and record.length == record.room_slots)
 
     @property
+    def is_midway(self) -> bool:
+        """Its first token has been taken, and as far as a coordinator can tell, its last has yet to come."""
+        record = self.record
+        return self.taken > self.resumed and len(record.tokens) < record.job.max_tokens and not record.failure
+
+    @property
     def cached_tokens(self) -> int:
         return self.record.cached_tokens
 
