@@ -77,4 +77,4 @@ def test_a_coordinator_is_told_a_requests_counts_once_for_all_its_choices():
 
     effects = front.tick(cells.now_s + front.home.timing.tell_s)
 
-    assert effects == [Send(stream.coordinator, Told(stream.ticket, line))]
+    assert effects == [Send(stream.coordinator, Told({stream.ticket: line}))]

@@ -143,9 +143,6 @@ class _Unmetered:
     def on_accepted(self, record: Record) -> None:
         """Nothing is counted."""
 
-    def on_told(self, line: Line) -> None:
-        """Likewise."""
-
     def let_through(self, tokens: int) -> int:
         return tokens
 
@@ -169,8 +166,11 @@ class OpenAuthorizer:
     def admitted(self, front: Hello, start: Start, grant: Grant) -> AbstractContextManager[_Unmetered]:
         return nullcontext(_Unmetered(start.job))
 
-    async def on_report(self, front: Hello, report: Report) -> None:
+    def on_told(self, lines: Iterable[tuple[_Unmetered, Line]]) -> None:
         """It keeps no usage log."""
+
+    async def on_report(self, front: Hello, report: Report) -> None:
+        """Likewise."""
 
     async def check_grammar(self, job: Job) -> None:
         """No helper process runs in virtual time."""

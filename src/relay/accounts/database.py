@@ -24,12 +24,16 @@ from relay.accounts.schema import MAX_RECORDS, name_begins
 from relay.accounts.totals import (
     IMPORTED_ROW,
     LINE,
+    OUTPUTS,
     SUM,
     Counts,
     Entry,
     Heading,
+    Row,
     Scope,
     Subtotal,
+    brought_up,
+    outputs_in,
     packed,
 )
 
@@ -160,6 +164,10 @@ class Database:
     def _rows(self, condition: str, *values: object) -> Iterator[Entry]:
         return map(schema.entry_of, schema.read(self._sql, "counts", condition, *values))
 
+    def _rows_by_usage_log(self, condition: str, *values: object) -> Iterator[tuple[str, Row]]:
+        rows = schema.read(self._sql, "counts", condition, *values)
+        return ((columns[0], schema.entry_of(columns)[1]) for columns in rows)
+
     def subtotal(self, usage_logs: Iterable[str], scope: Scope) -> Subtotal:
         """Of these usage logs, as far as this file has them."""
         wanted = set(usage_logs)
@@ -170,7 +178,10 @@ class Database:
             rows = schema.read(self._sql, "counts", in_scope, names, scope.since, scope.until)
             sums = scope.add_up((Heading(*row[2:5]), Counts(*row[5:9])) for row in rows)
             in_order = f"{name_begins(LINE)} AND {of_those} ORDER BY name"
-            lines = packed(row for _, row in self._rows(in_order, names))
+            outputs = dict(self._rows_by_usage_log(f"{name_begins(OUTPUTS)} AND {of_those}", names))
+            latest = {usage_log: outputs_in(row) for usage_log, row in outputs.items()}
+            written = self._rows_by_usage_log(in_order, names)
+            lines = packed(brought_up(row, latest.get(usage_log, {})) for usage_log, row in written)
         return Subtotal(versions, list(sums.items()), lines)
 
     def imported_rows(self) -> Iterator[tuple[str, Entry]]:

@@ -6,7 +6,7 @@ What must always hold: a request joins its usage log's sums only if no other usa
 import asyncio
 import secrets
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from relay.accounts.records import Part, RequestRecord
 from relay.accounts.spans import Spans, open_spans
-from relay.accounts.totals import LINE, Counts, Heading, Row, counts_in, day_of
+from relay.accounts.totals import LINE, Heading, Row, counts_in, day_of, outputs_row
 from relay.accounts.usage_log import RETRY_S, UsageLog
 from relay.cluster.keys.tenants import Tenant
 from relay.cluster.roster import machine_of
@@ -52,27 +52,44 @@ class OpenRequest:
         self.day = day_of(min(time.time(), grant.at_s) if grant else time.time())
         self.payer = caller.tenant  # Whose usage it counts as.
         self.sends = 0  # As in `Bill`: those that came here.
-        self.line: Row | None = None
+        self.row_name = f"{LINE}{label.serial}\n{caller.tenant}"  # No tenant can reach another's lines.
+        self._told: Line | None = None  # The latest.
         self.streams: set[MeteredStream] = set()  # Those that are open.
         self.prompt_tokens = 0  # Zero until a ring has accepted it.
         self.generated_tokens = self.accepted_drafts = self.recoveries = 0  # Of streams that have ended.
         self.rings: dict[int, None] = {}
 
-    def take(self, line: Line) -> Row:
-        """Returns its line as it is now."""
+    @property
+    def line(self) -> Row | None:
+        return self._told and self._row_of(self._told)
+
+    def _row_of(self, line: Line) -> Row:
         assert self.payer is not None
         heading = Heading(self.day, self.payer, self.caller.model)
-        name = f"{LINE}{self.label.serial}\n{self.caller.tenant}"  # No tenant can reach another's lines.
-        row = Row(heading, counts_in(line), name, is_open=True, is_final=line.is_final)
-        if self.line is None or self.line.recency < row.recency:
-            self.line = row
-        return self.line
+        return Row(heading, counts_in(line), self.row_name, is_open=True, is_final=line.is_final)
+
+    def take(self, line: Line) -> Row:
+        """Returns its line as it is now."""
+        row = self._row_of(line)
+        if (before := self.line) and before.recency >= row.recency:
+            return before
+        self._told = line
+        return row
+
+    def take_if_longer(self, line: Line) -> bool:
+        """Takes it only if nothing is new in it but more output."""
+        if (last := self._told) is None or last.is_final or line.is_final:
+            return False
+        has_same_input = last.prompt_tokens == line.prompt_tokens and last.cached_tokens == line.cached_tokens
+        if is_longer := has_same_input and line.prompt_tokens > 0 and line.output_tokens > last.output_tokens:
+            self._told = line
+        return is_longer
 
     def is_idle_for(self, seconds: float) -> bool:
         return not self.streams and self.active_s < time.monotonic() - seconds
 
     def record(self, gateway: str) -> RequestRecord:
-        counts = self.line.counts if self.line else Counts()
+        counts = counts_in(self._told)
         return RequestRecord(
             request_id=self.label.request_id,
             serial=self.label.serial,
@@ -93,7 +110,7 @@ class OpenRequest:
 class MeteredStream:
     def __init__(self, accounts: "Accounts", request: OpenRequest, start: Start) -> None:
         self.job: Job = start.job
-        self._accounts, self._request, self.committed = accounts, request, len(start.committed)
+        self._accounts, self.request, self.committed = accounts, request, len(start.committed)
         self.record: Record | None = None
         self.prompt_tokens = max(request.label.prompt_tokens, len(start.job.prompt)) + self.committed
 
@@ -102,13 +119,10 @@ class MeteredStream:
         return len(self.record.tokens) - self.committed if self.record else 0
 
     def on_accepted(self, record: Record) -> None:
-        is_first = not self._request.prompt_tokens
-        self._request.prompt_tokens, self.record = self.prompt_tokens, record
+        is_first = not self.request.prompt_tokens
+        self.request.prompt_tokens, self.record = self.prompt_tokens, record
         if is_first:
-            self._accounts.write_record(self._request)
-
-    def on_told(self, line: Line) -> None:
-        self._accounts.on_told(self._request, line)
+            self._accounts.write_record(self.request)
 
 
 class Accounts:
@@ -116,6 +130,7 @@ class Accounts:
         self._gateway, self.usage_log = gateway, UsageLog(folder, machine_of(gateway))
         self._spans: Spans | None = None
         self._open_requests: dict[str, OpenRequest] = {}  # By serial.
+        self._outputs: dict[str, int] = {}  # As in `outputs_row`.
         self._day, self._users = datetime.now(UTC).date(), set[str]()
 
     async def run(self) -> None:
@@ -162,16 +177,27 @@ class Accounts:
                 if not request.streams and request.label.serial in self._open_requests:
                     self.write_record(request)
 
-    def on_told(self, request: OpenRequest, line: Line) -> None:
-        """A link that its front has left may deliver one after the request's end."""
-        if request.caller.tenant is not None and self._open_requests.get(request.label.serial) is request:
-            self.usage_log.put(request.take(line))
+    def on_told(self, lines: Iterable[tuple[OpenRequest, Line]]) -> None:
+        has_news = False
+        for request, line in lines:
+            if not self._is_billed(request):
+                continue
+            if request.take_if_longer(line):
+                self._outputs[request.row_name], has_news = line.output_tokens, True
+            else:
+                self.usage_log.put(request.take(line))
+        if has_news:
+            self.usage_log.put(outputs_row(self._outputs))
+
+    def _is_billed(self, request: OpenRequest) -> bool:
+        """A link that its front has left may deliver a line after the request's end."""
+        return request.caller.tenant is not None and self._open_requests.get(request.label.serial) is request
 
     async def on_report(self, report: Report, caller: Caller) -> None:
         """Returns once the client may be told this line. Raises ApiError if no disk has it."""
         request = self._request_for(report.label, caller, report.grant)
-        if report.line:
-            self.on_told(request, report.line)
+        if report.line and self._is_billed(request):
+            self.usage_log.put(request.take(report.line))
         if report.summary:
             # A report with a line may be repeated to another coordinator, if our answer to it is lost.
             self._close(request, is_alone=request.sends == report.sends and not report.line)
@@ -215,7 +241,9 @@ class Accounts:
 
     def _close(self, request: OpenRequest, *, is_alone: bool) -> None:
         del self._open_requests[request.label.serial]
-        if request.line and is_alone:
-            self.usage_log.add_to_sum(request.line)
-        elif request.line:
-            self.usage_log.put(request.line._replace(is_open=False))
+        if (line := request.line) and is_alone:
+            self.usage_log.add_to_sum(line)
+        elif line:
+            self.usage_log.put(line._replace(is_open=False))
+        if self._outputs.pop(request.row_name, None) and not self._outputs:
+            self.usage_log.put(outputs_row({}))

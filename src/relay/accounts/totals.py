@@ -9,7 +9,7 @@ What must always hold: any set of usage logs, each of any age, adds up to no mor
 """
 
 import heapq
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, timedelta
 from itertools import chain, groupby, islice
 from operator import attrgetter
@@ -21,7 +21,7 @@ from msgspec import Struct
 from relay.accounts.pacing import paced
 from relay.gateway.protocol.bills import Line
 
-SUM, IMPORTED_ROW, LINE = "#", "*", "/"  # How the name of each kind of row begins.
+SUM, IMPORTED_ROW, OUTPUTS, LINE = "#", "*", "+", "/"  # How the name of each kind of row begins.
 # Likewise, for a usage log that a migration made. Only the migration can add those up.
 IMPORTED_USAGE_LOG = "imported/"
 LINES_A_BATCH = 200
@@ -157,6 +157,24 @@ def add_up(entries: Iterable[tuple[Heading, Counts]]) -> dict[Heading, Counts]:
     for heading, counts in paced(entries):
         totals[heading] = totals[heading].plus(counts) if heading in totals else counts
     return totals
+
+
+def outputs_row(outputs: Mapping[str, int]) -> Row:
+    """The output tokens of a usage log's open lines, by name, where those have grown since they were written.
+
+    Every stream's count is saved twice a second, and one row for them all costs far less than one for each.
+    """
+    return Row(Heading("", "", ""), Counts(), OUTPUTS, is_open=True, imported=msgspec.msgpack.encode(outputs))
+
+
+def outputs_in(row: Row) -> dict[str, int]:
+    return msgspec.msgpack.decode(row.imported, type=dict[str, int])
+
+
+def brought_up(line: Row, outputs: Mapping[str, int]) -> Row:
+    """To the count that its own usage log's `outputs_row` has for it."""
+    is_behind = line.is_open and not line.is_final and outputs.get(line.name, 0) > line.counts.output_tokens
+    return line._replace(counts=line.counts._replace(output_tokens=outputs[line.name])) if is_behind else line
 
 
 def counts_in(line: Line | None) -> Counts:

@@ -8,7 +8,7 @@ import hashlib
 import secrets
 import time
 from collections import OrderedDict
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
@@ -73,9 +73,6 @@ class _Admitted:
 
     def let_through(self, tokens: int) -> int:
         return self.hold.pace.let_through(tokens, time.monotonic())
-
-    def on_told(self, line: Line) -> None:
-        self.metered.on_told(line)
 
 
 def open_form_checker() -> ProcessPool:
@@ -155,6 +152,9 @@ class ClusterAuthorizer:
             yield _Admitted(job, hold, metered)
         if start.is_carried and metered.generated_tokens:
             self._carried.on_generated(grant, start.committed)
+
+    def on_told(self, lines: Iterable[tuple[_Admitted, Line]]) -> None:
+        self._accounts.on_told((admitted.metered.request, line) for admitted, line in lines)
 
     async def on_report(self, front: Hello, report: Report) -> None:
         await self._accounts.on_report(report, self._caller_of(front, report))

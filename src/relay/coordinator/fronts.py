@@ -5,11 +5,11 @@ ends, so does all that it began.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Coroutine, Hashable
+from collections.abc import AsyncIterator, Coroutine, Hashable, Iterable
 from contextlib import AbstractContextManager, ExitStack, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Protocol
+from typing import Any, Protocol
 
 import structlog
 from msgspec.structs import replace
@@ -77,8 +77,6 @@ class Admitted(Protocol):
 
     def on_accepted(self, record: Record) -> None: ...
 
-    def on_told(self, line: Line) -> None: ...
-
     def let_through(self, tokens: int) -> int:
         """It has so many. Returns how many of those its tenant's limit lets its front have by now."""
 
@@ -97,6 +95,9 @@ class Authorizer(Protocol):
         """It counts against its tenant's share until the block ends."""
 
     async def check_grammar(self, job: Job) -> None: ...
+
+    def on_told(self, lines: Iterable[tuple[Any, Line]]) -> None:
+        """Each comes with the stream that `admitted` gave."""
 
     async def on_report(self, front: Hello, report: Report) -> None:
         """Returns once it is written."""
@@ -238,8 +239,8 @@ class Fronts:
                 reader.finish()
             link.end(message.ticket)
         elif isinstance(message, Told):
-            if admitted := link.admitted.get(message.ticket):
-                admitted.on_told(message.line)
+            lines = message.lines.items()
+            self._authorizer.on_told((link.admitted[at], line) for at, line in lines if at in link.admitted)
         elif link.differs or message.ticket in link.open or len(link.open) + len(link.uploads) > MAX_TICKETS:
             raise ProtocolError("a request under another fingerprint, or with a ticket that it may not use")
         else:

@@ -112,6 +112,10 @@ class Receipt:
         assert self._request
         if not self._request.options.stream:
             return None
+        if len(self._choices) == 1:  # As `_line`, which is too slow for every stream twice a second.
+            (choice,), resumed = self._choices, len(self._request.resumed)
+            new_tokens = self.sent_tokens(choice) - resumed
+            return Line(choice.input_tokens, choice.cached_tokens, new_tokens) if new_tokens > 0 else None
         line = self._line(tokens_of=self.sent_tokens)
         return line if line.prompt_tokens else None
 

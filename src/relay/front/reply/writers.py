@@ -72,7 +72,8 @@ class EventWriter:
 
     def sent_tokens(self, choice: Choice) -> int:
         """Those that no `rewind` could take back."""
-        self._forget_sent()
+        if self._checkpoints:
+            self._forget_sent()
         return self._checkpoints[0].choices[choice.index][1] if self._checkpoints else choice.committed_tokens
 
     def rewind(self) -> bool:

@@ -31,6 +31,7 @@ from relay.gateway.protocol.messages import (
     Start,
     ToCoordinator,
     ToFront,
+    Told,
     Update,
     Waited,
 )
@@ -135,7 +136,7 @@ class Front:
             self._streams.remove(pending)
             if (others := self._conversations.pop(pending.conversation, 1) - 1) > 0:
                 self._conversations[pending.conversation] = others
-        told, coordinator = _told([pending]), self._withdraw(pending)
+        told, coordinator = _told(pending.coordinator, [pending]), self._withdraw(pending)
         return [*told, Send(coordinator, Close(pending.ticket, is_answered))] if coordinator else []
 
     def has_streams_for(self, cell: CoordinatorTable) -> bool:
@@ -282,7 +283,8 @@ class Front:
                 effects += self._leave_coordinator(coordinator, now_s) + self._move_stuck(coordinator, now_s)
         if now_s >= self._tell_s:
             self._tell_s = now_s + self._timing.tell_s
-            effects += _told(each for placed in self._placed.values() for each in placed.values())
+            for coordinator, placed in self._placed.items():
+                effects += _told(coordinator, placed.values())
         linked = (each for cell in table.linked for each in cell.coordinators.values())
         dead = [Redial(each) for each in linked if each.cell.is_dead(each)]
         return [*effects, *self._place_waiting(now_s), *dead]
@@ -489,13 +491,15 @@ def _may_outgrow(stream: HeldStream, refuge: CoordinatorTable) -> bool:
     return stream.cell.most_slots < min(stream.room_slots, refuge.most_slots or math.inf)
 
 
-def _told(pending_requests: Iterable[PendingRequest]) -> list[Effect]:
+def _told(coordinator: Coordinator | None, pending_requests: Iterable[PendingRequest]) -> list[Effect]:
     """One stream of each request speaks for all its choices."""
-    running = (each for each in pending_requests if isinstance(each, HeldStream) and each.is_running)
-    streams = {id(each.item.bill): each for each in running if each.item}.values()
-    return [
-        Send(each.coordinator, told) for each in streams if each.coordinator and (told := each.take_told())
-    ]
+    speakers = {
+        each.item.bill: (each.ticket, each.item)
+        for each in pending_requests
+        if isinstance(each, HeldStream) and each.is_running and each.item
+    }
+    lines = {ticket: line for ticket, item in speakers.values() if (line := item.take_line())}
+    return [Send(coordinator, Told(lines))] if coordinator and lines else []
 
 
 def _served_until_s(pending: PendingRequest, coordinator: Coordinator, now_s: float) -> float:

@@ -21,13 +21,12 @@ from relay.gateway.protocol.messages import (
     Refusal,
     Report,
     Start,
-    Told,
     Update,
 )
 from relay.ring.messages import Job, TraceEvent
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Bill:
     """A front's own note of one request."""
 
@@ -47,6 +46,13 @@ class Item:
     bill: Bill
     line: Callable[[], Line | None]  # The whole request's. None unless it has streamed a token.
     choice: int = 0
+
+    def take_line(self) -> Line | None:
+        """What its client has been sent, if that has changed."""
+        if (line := self.line()) is None or line == self.bill.told:
+            return None
+        self.bill.told = line
+        return line
 
 
 @dataclass(slots=True, eq=False, kw_only=True)
@@ -143,16 +149,6 @@ class HeldStream(_PendingRequest):
         self.item.bill.sends += 1
         self.item.bill.coordinator = self.coordinator
         return replace(start, label=self.item.bill.label, choice=self.item.choice)
-
-    def take_told(self) -> Told | None:
-        """What its client has been sent, if that has changed."""
-        if not (self.item and self.is_running):
-            return None
-        line = self.item.line()
-        if line is None or line == self.item.bill.told:
-            return None
-        self.item.bill.told = line
-        return Told(self.ticket, line)
 
     def _on_carried(self) -> None:
         if self.spec:

@@ -85,10 +85,9 @@ class Start(_Message, frozen=True, forbid_unknown_fields=True):
 
 
 class Told(_Message, frozen=True):
-    """What a stream's client has been sent so far, of all its choices."""
+    """What clients have been sent so far, where that has changed."""
 
-    ticket: Id
-    line: Line
+    lines: dict[Id, Line]  # Each is of a whole request, and goes by the ticket of one of its choices.
 
 
 class Report(_Message, frozen=True):
