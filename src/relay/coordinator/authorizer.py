@@ -93,7 +93,9 @@ class ClusterAuthorizer:
         accounts: Accounts,
         tenants_limits: Limits,
         model_name: str,
+        is_late: Callable[[], bool] = lambda: False,
     ) -> None:
+        self._is_late = is_late
         self._accounts, self._tenants_limits, self._model_name = accounts, tenants_limits, model_name
         self._rings, self._keys, self._limits, self._answer = rings, keys, limits, answer
         self._form_checker, self._form_turns = form_checker, Turns(1)
@@ -102,7 +104,10 @@ class ClusterAuthorizer:
 
     def standing(self) -> Standing:
         return replace(
-            self._rings.standing, keys_file=self._keys.file_digest, is_synced=self._keys.are_synced
+            self._rings.standing,
+            keys_file=self._keys.file_digest,
+            is_synced=self._keys.are_synced,
+            is_late=self._is_late(),
         )
 
     def tenant_of(self, front: Hello, keys: Keys, path: str) -> str | None:

@@ -23,7 +23,7 @@ from relay.coordinator.pool_reports import PoolMetrics, describe_all
 from relay.coordinator.pools import OpenPool, Pools
 from relay.coordinator.routes import CoordinatorRoutes
 from relay.coordinator.switchboard import Switchboard
-from relay.gateway.event_loop import LAG_SECONDS, prepare_loop, settle_memory, watch_lag
+from relay.gateway.event_loop import LAG_SECONDS, Lateness, prepare_loop, settle_memory, watch_lag
 from relay.gateway.status import Status
 
 DRAIN_POLL_S = 0.1
@@ -55,6 +55,7 @@ async def run_coordinator(
     registry.register(accounts.usage_log.gauge)
     meaning = "How late a timer ran in the coordinator."
     lag = Histogram("relay:core_loop_lag_seconds", meaning, registry=registry, buckets=LAG_SECONDS)
+    lateness = Lateness()
 
     def status(pool: str) -> Status | None:
         found = describe_all(pools.open, pool)
@@ -65,7 +66,15 @@ async def run_coordinator(
         limits = ModelLimits(pool.facts.context, pool.facts.vocabulary)
         routes = CoordinatorRoutes(pool.rings, word, limits.context, status, registry)
         return ClusterAuthorizer(
-            pool.rings, keys, limits, form_checker, routes.answer, accounts, tenants_limits, pool.facts.name
+            pool.rings,
+            keys,
+            limits,
+            form_checker,
+            routes.answer,
+            accounts,
+            tenants_limits,
+            pool.facts.name,
+            lateness.is_late,
         )
 
     async with asyncio.TaskGroup() as group:
@@ -77,7 +86,7 @@ async def run_coordinator(
         tasks = [group.create_task(chore) for chore in chores]
         await word.has_opened.wait()
         chores = [
-            watch_lag(lag.observe),
+            watch_lag(lag.observe, lateness.observe),
             key_notices.follow(),
             accounts.run(),
             tenants_limits.run(),

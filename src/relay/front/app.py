@@ -12,6 +12,7 @@ from starlette.middleware.cors import CORSMiddleware
 from relay.front.admin import admin_router
 from relay.front.http.browsers import BrowserRules
 from relay.front.http.key_gate import KeyGate
+from relay.front.http.shedding import Room, Shedding
 from relay.front.models.registry import Models
 from relay.front.monitoring.routes import monitoring_router
 from relay.front.reply.receipts import Receipts
@@ -20,7 +21,7 @@ from relay.gateway.errors import ApiError
 from relay.gateway.fairness import TurnGate
 
 
-def build_app(models: Models, allowed_origins: Sequence[str], *, any_host: bool) -> FastAPI:
+def build_app(models: Models, room: Room, allowed_origins: Sequence[str], *, any_host: bool) -> FastAPI:
     coordinators = models.coordinators
     # FastAPI's own documentation pages load their scripts from elsewhere.
     app = FastAPI(title="Relay", version=version("relay-wan"), docs_url=None, redoc_url=None)
@@ -32,6 +33,7 @@ def build_app(models: Models, allowed_origins: Sequence[str], *, any_host: bool)
     app.add_middleware(TurnGate)  # A request meets the last of these first.
     app.add_middleware(KeyGate, coordinators, BrowserRules(allowed_origins, any_host=any_host))
     app.add_middleware(Receipts, models.coordinators, ROUTES)
+    app.add_middleware(Shedding, room, ROUTES, models.metrics.count_shed)
     if allowed_origins:  # Outermost, because a browser asks for leave without sending the key.
         app.add_middleware(
             CORSMiddleware,

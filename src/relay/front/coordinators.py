@@ -225,6 +225,16 @@ class Coordinators:
     def is_up(self, spec: Spec) -> bool:
         return any(cell.is_up(self._host.now_s()) for cell in self.front.table.serving(spec))
 
+    @property
+    def are_late(self) -> bool:
+        return self.front.table.are_all_late(self._host.now_s())
+
+    async def readers_turn(self) -> None:
+        """Waits for as long as a stream's new token would, to be written."""
+        if self._unwoken:
+            self._unwoken.add((woken := asyncio.Event()).set, "", has_begun=True)
+            await woken.wait()
+
     def is_outdated(self, spec: Spec) -> bool:
         return self.front.is_outdated(spec, self._host.now_s())
 

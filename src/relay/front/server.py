@@ -16,16 +16,15 @@ from fastapi import FastAPI
 from relay.errors import UserError
 from relay.front.app import build_app
 from relay.front.http.connections import IDLE_S, BoundedConnection
+from relay.front.http.plain_port import PlainPort
+from relay.front.http.shedding import Room
 from relay.front.models.registry import Models
-from relay.gateway.event_loop import collect_garbage, prepare_loop, settle_memory, watch_lag
+from relay.gateway.event_loop import Lateness, collect_garbage, prepare_loop, settle_memory, watch_lag
 from relay.options import ApiOptions, listed
 from relay.transport.door import API_PORT, Door
 from relay.transport.tls import Credentials
 
 BACKLOG_CONNECTIONS = 4096
-# The event loop accepts one connection for each descriptor in a pass. With only one, a flood of connections
-# waits in the kernel's queue, which knows no tenants, and everyone else waits behind it.
-ACCEPTS_A_PASS = 32
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 LAST_WRITES_S = 5  # For endings to reach slow readers, once the drain is over.
 LAST_REPORTS_S = 6.5  # For a coordinator to save its usage, after SIGINT...
@@ -94,7 +93,7 @@ async def serve(
         await coordinators.has_a_coordinator.wait()
         any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
         origins = listed(api.allowed_origins)
-        server = _Server(build_app(models, origins, any_host=any_host), api)
+        server = _Server(build_app(models, room := Room(), origins, any_host=any_host), api)
 
         async def drain() -> None:
             log.info("draining", limit_s=drain_s)
@@ -112,15 +111,24 @@ async def serve(
         loop.add_signal_handler(signal.SIGTERM, lambda: tasks.append(group.create_task(drain())))
         loop.add_signal_handler(signal.SIGINT, stop)
         settle_memory()
-        tasks.append(group.create_task(watch_lag(models.metrics.lag_s.observe)))
+        tasks.append(group.create_task(_watch_load(models, room)))
         listener.listen(BACKLOG_CONNECTIONS)
         log.info("listening")
-        sockets = [listener.dup() for _ in range(ACCEPTS_A_PASS)]
-        await _ended_by(stop, asyncio.create_task(server.serve(sockets)))
+        await _ended_by(stop, asyncio.create_task(server.serve([listener.dup()])))
         await coordinators.outbox.finish(lambda: time.monotonic() < min(deadlines_s, default=0))
         for task in tasks:
             task.cancel()
     log.info("stopped")
+
+
+async def _watch_load(models: Models, room: Room) -> None:
+    """For ever."""
+    coordinators, lateness = models.coordinators, Lateness()
+
+    def judge(_lag_s: float) -> None:
+        room.see(time.monotonic(), is_late=lateness.is_late() or coordinators.are_late)
+
+    await watch_lag(models.metrics.lag_s.observe, lateness.observe, judge, turn=coordinators.readers_turn)
 
 
 async def _ended_by(stop: Callable[[], None], serving: asyncio.Task[None]) -> None:
@@ -154,13 +162,13 @@ class _Server(uvicorn.Server):
         self._doors = contextlib.ExitStack()
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
-        """Uvicorn would give strangers' handshakes all the time that they ask for."""
-        if not (sockets and self.config.ssl):
-            return await super().startup(sockets)
+        """Uvicorn would give strangers' handshakes all the time that they ask for, and serve the dead."""
+        assert sockets
         await super().startup([])
-        sockets[0].listen(BACKLOG_CONNECTIONS)
         connect = partial(BoundedConnection, self.config, self.server_state, self.lifespan.state)
-        self._doors.callback(Door(sockets[0], self.config.ssl, connect, policy=API_PORT).close)
+        listener, tls = sockets[0], self.config.ssl
+        port = Door(listener, tls, connect, policy=API_PORT) if tls else PlainPort(listener, connect)
+        self._doors.callback(port.close)
 
     async def shutdown(self, sockets: list[socket.socket] | None = None) -> None:
         self._doors.close()

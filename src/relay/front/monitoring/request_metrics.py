@@ -20,6 +20,7 @@ PROMPT_TOKENS, OUTPUT_TOKENS, CARRIED = (
     "vllm:generation_tokens",
     "relay:carried_streams",
 )
+_SHED = "relay:shed_requests"
 _OUTCOMES, _SUCCESSES = "relay:requests", "vllm:request_success"
 _COUNTERS = {  # Each one's meaning, and its label if it has one.
     _OUTCOMES: ("HTTP requests, by how they ended.", "outcome"),
@@ -74,6 +75,9 @@ class FrontMetrics(Collector):
             counts, "relay:event_loop_lag_seconds", "How late a timer ran.", LAG_SECONDS
         )
 
+    def count_shed(self) -> None:
+        self._counts.add(_SHED)
+
     def of(self, model_name: str) -> RequestMetrics:
         """A name's counts go on when its model is replaced."""
         if model_name not in self._models:
@@ -98,6 +102,7 @@ class FrontMetrics(Collector):
                     [model_name], each.buckets(totals), totals[each.name]
                 )
         yield from (*counters.values(), *histograms.values())
+        yield CounterMetricFamily(_SHED, "Requests refused unread, for want of time.", totals[_SHED])
         yield HistogramMetricFamily(lag_s.name, lag_s.meaning, lag_s.buckets(totals), totals[lag_s.name])
 
 

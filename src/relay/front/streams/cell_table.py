@@ -39,11 +39,12 @@ class CellDrawbacks(NamedTuple):
     was_tried: bool
     is_unnamed: bool  # It is coming up, or retiring.
     is_full: bool  # The wait for a place is longer than a prefill elsewhere is worth.
+    is_late: bool  # Its coordinator cannot keep up.
     is_crowded: bool  # It has more than its share, and this stream has little to lose.
 
     @property
     def has_room(self) -> bool:
-        return not any(self._replace(is_unnamed=False, is_crowded=False))
+        return not any(self._replace(is_unnamed=False, is_late=False, is_crowded=False))
 
 
 class CellTable:
@@ -132,6 +133,7 @@ class CellTable:
             was_tried=cell in wish.tried,
             is_unnamed=not cell.order.names,
             is_full=load.wait_s > self.home.timing.lag_s + prefill_s(cell, wish.tokens),
+            is_late=cell.is_late,
             is_crowded=has_little_to_lose and load.streams + cell.unreported > share * load.rings > 0,
         )
 
@@ -141,6 +143,10 @@ class CellTable:
             rings = sum(cell.load.rings for cell in up)
             self._mean_streams[spec] = sum(cell.load.streams + cell.unreported for cell in up) / max(rings, 1)
         return self._mean_streams[spec]
+
+    def are_all_late(self, now_s: float) -> bool:
+        """Of those that are up. While only some are, new streams go to the others."""
+        return {cell.is_late for cell in self.linked if cell.is_up(now_s)} == {True}
 
     def cache_slots(self, spec: Spec) -> list[int]:
         """Of each ring that sets the context, as last heard."""

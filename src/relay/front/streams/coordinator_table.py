@@ -135,6 +135,10 @@ class CoordinatorTable:
         )
 
     @property
+    def is_late(self) -> bool:
+        return bool(self.standing and self.standing.is_late)
+
+    @property
     def most_slots(self) -> int:
         return max(self.standing.cache_slots, default=0) if self.standing else 0
 

@@ -64,6 +64,7 @@ class Standing(_Message, frozen=True):
     protocols: Protocols = SPOKEN
     down_s: Seconds = 0  # How long none of its rings has taken requests, or been loading.
     is_named: bool = True  # By its own node config, this pool gets new requests.
+    is_late: bool = False  # Its event loop has more work than time.
 
 
 class Start(_Message, frozen=True, forbid_unknown_fields=True):
