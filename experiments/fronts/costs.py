@@ -19,14 +19,14 @@ import numpy as np
 from relay.system.processes import temporary_folder
 from tools.scale.cluster import HollowCluster, Layout
 from tools.scale.command import FIRST_PORT
-from tools.scale.options import SITES, Pace, Traffic
+from tools.scale.options import Pace, Traffic
 from tools.scale.run import Load, await_forming, sleep_until
 from tools.scale.usage import Meter
 
-LAYOUT = Layout(rings=24, gateways=1, workers=24, sites=SITES[:1], stages=1)
+LAYOUT = Layout.of(rings=24, gateways=1)
 USUAL, SPARSE = Pace(tokens_at_once=2), Pace(tokens_at_once=6)  # With either, usage changes in each report.
 KINDS = ("core", "front", "helper")
-TENANTS, RAMP_S, SETTLING_S, MEASURED_S = 1000, 8, 2, 8
+TENANTS, RAMP_S, SETTLING_S, MEASURED_S = 1000, 12, 2, 8
 LONG_TOKENS, SHORT_TOKENS = 2000, 240
 
 

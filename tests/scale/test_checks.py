@@ -6,12 +6,13 @@ from collections.abc import Callable
 
 import pytest
 
+from relay.accounts.totals import Usage
 from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from tools.scale.clients import Chat, Clients
 from tools.scale.options import Pace, Traffic
-from tools.scale.outcomes import Evidence, Outcome, bystanders, summary
+from tools.scale.outcomes import Evidence, Outcome, bystanders, summary, usage_check
 from tools.scale.real_rings import is_real_or_hollow
 from tools.scale.tokens import answer, first_token
 
@@ -93,3 +94,19 @@ def test_a_stream_that_moved_to_a_real_ring_and_back_passes_and_a_wrong_token_th
     tokens[5] += 1
 
     assert not is_real_or_hollow(Outcome(SEED, 0, evidence=Evidence(prompt, LENGTH, tokens)))
+
+
+@pytest.mark.parametrize(("output_tokens", "wrong_bills"), [(LENGTH, 0), (LENGTH + 1, 1)])
+def test_a_planted_wrong_bill_is_caught(output_tokens, wrong_bills):
+    served = Outcome(SEED, 0, "acme", prompt_tokens=3, tokens=LENGTH, troubles=["429 full"])
+    broken = Outcome(SEED, 0, "unlucky", prompt_tokens=3, tokens=LENGTH, troubles=["disconnected"])
+    usage = [Usage("acme", "toy", 1, 3, 0, output_tokens), Usage("unlucky", "toy", 2, 11, 0, LENGTH)]
+
+    assert usage_check([served, broken], usage) == {"tenants_checked": 1, "wrong_bills": wrong_bills}
+
+
+def test_a_request_that_was_only_refused_is_cut_unless_there_was_a_surge():
+    refused, begun = (Outcome(SEED, 5, tokens=n, troubles=["429 full"], refused_s=6) for n in (0, 1))
+    extra = Outcome(SEED, 5, is_extra=True, troubles=["429 full"], refused_s=9)
+
+    assert [summary(each)["cut"] for each in ([refused], [refused, extra], [begun, extra])] == [1, 0, 1]

@@ -4,15 +4,12 @@ Each agent is held to a share of a processor, so that a few gateways are as busy
 is given a usage log that the others lack, and all are asked for the cluster's usage at once.
 """
 
-import os
 import secrets
-import signal
-import threading
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, suppress
 from random import Random
 from typing import NamedTuple
 
@@ -29,13 +26,13 @@ from tools.machines import Machine
 from tools.scale.cluster import HollowCluster
 from tools.scale.options import Pace
 from tools.scale.run import await_forming
+from tools.scale.starving import held_to
 
 TENANTS, ROWS_A_VERSION = 10_000, 20
 HELD_BEFORE_S, LOOK_EVERY_S = 20, 10
 MOST_LOG_MB = 64
 READ_TIMEOUT_S = 3.0
 READ_OF_ETCD = b'{"key":"cmVsYXkvcGxhbm5lcg=="}'
-THROTTLE_EVERY_S, MOST_CREDIT_S = 0.01, 0.02
 
 
 class ChurnFigures(NamedTuple):
@@ -68,7 +65,7 @@ class Churn:
         await_forming(cluster, self._tell)
         lapsed_before = cluster.lapses()
         with ThreadPoolExecutor(len(gateways)) as threads:
-            with _held_to(share, [each.process.pid for each in gateways]):
+            with held_to(share, [each.process.pid for each in gateways]):
                 self._watch(f"Each agent is held to {share} of a processor", HELD_BEFORE_S)
                 for gateway in gateways:
                     self._write_usage_log(gateway, requests // len(gateways))
@@ -137,38 +134,3 @@ def _can_read_etcd(control_servers: ControlServers, address: str) -> bool:
     with suppress(NoAnswerError):
         return bool(control_servers.send(address, "v3/kv/range", READ_OF_ETCD))
     return False
-
-
-@contextmanager
-def _held_to(share: float, pids: Sequence[int]) -> Iterator[None]:
-    has_ended = threading.Event()
-    thread = threading.Thread(target=_throttle, args=(share, pids, has_ended))
-    thread.start()
-    try:
-        yield
-    finally:
-        has_ended.set()
-        thread.join()
-
-
-def _throttle(share: float, pids: Sequence[int], has_ended: threading.Event) -> None:
-    """Each process earns `share` of the time that passes, and is stopped while it has used more."""
-    credit_s, used_s, last_s = dict.fromkeys(pids, 0.0), {pid: _used_s(pid) for pid in pids}, time.monotonic()
-    try:
-        while not has_ended.wait(THROTTLE_EVERY_S):
-            passed_s, last_s = time.monotonic() - last_s, time.monotonic()
-            for pid in pids:
-                before_s, was_stopped, used_s[pid] = used_s[pid], credit_s[pid] < 0, _used_s(pid)
-                earned_s = share * passed_s - (used_s[pid] - before_s)
-                credit_s[pid] = min(credit_s[pid] + earned_s, MOST_CREDIT_S)
-                if (credit_s[pid] < 0) != was_stopped:
-                    os.kill(pid, signal.SIGCONT if was_stopped else signal.SIGSTOP)
-    finally:
-        for pid in pids:
-            with suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGCONT)
-
-
-def _used_s(pid: int) -> float:
-    """By Linux's clock of that process, which is far finer than the ticks in /proc."""
-    return time.clock_gettime(~pid << 3 | 2)

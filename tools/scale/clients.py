@@ -30,6 +30,7 @@ SHUN_S = 30.0  # A front that did not answer is passed over for this long, as a 
 RETRY_S = 0.5
 PATIENCE_S = 60.0  # With no token, after which a stream counts as cut.
 LATE_S = 0.1
+SURGE_RAMP_S = 10
 LARGEST_TENANTS_SHARE = 0.25  # The others' shares follow Zipf's law.
 
 _TEXT = re.sub(r"\s+", " ", Path(argparse.__file__).read_text())
@@ -60,6 +61,10 @@ class Chat:
         head = f"Host: {host}\r\nAuthorization: Bearer {self._key}\r\nContent-Length: {len(body)}"
         return f"POST /v1/chat/completions HTTP/1.1\r\n{head}\r\n\r\n".encode() + body
 
+    def shorten_to(self, length: float) -> None:
+        """Unless it has begun."""
+        self._length = self._length if self._tokens else int(min(self._length, max(length, 4)))
+
     def take(self, tokens: list[int], now_s: float) -> None:
         outcome = self.outcome
         if not self._tokens:
@@ -78,6 +83,7 @@ class Chat:
         )
         if outcome.is_wrong:
             outcome.evidence = Evidence(msgspec.json.decode(self.prompt_ids or b"[]"), self._length, tokens)
+        outcome.prompt_tokens = self.prompt_ids.count(b",") + 1 if tokens else 0
         outcome.is_complete = has_ended and len(tokens) >= self._length
         return outcome
 
@@ -91,6 +97,7 @@ class Exchange(asyncio.Protocol):
         self.due_s = time.time() + HEADERS_S
         self._parser: Any = httptools.HttpResponseParser(cast(Any, self))
         self._unfinished, self._has_finished, self._now_s = b"", False, 0.0
+        self.retry_after_s = 0
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         cast(asyncio.Transport, transport).write(self.chat.request(self._host))
@@ -102,6 +109,10 @@ class Exchange(asyncio.Protocol):
             self._parser.feed_data(data)
         except httptools.HttpParserError:
             self.end("garbled")
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if name.lower() == b"retry-after":
+            self.retry_after_s = int(value)
 
     def on_body(self, body: bytes) -> None:
         *events, self._unfinished = (self._unfinished + body).split(b"\n\n")
@@ -140,6 +151,7 @@ class Clients:
     def __init__(self, urls: Sequence[str], tenants: Mapping[str, str], traffic: Traffic, pace: Pace) -> None:
         """`tenants` is by key. The first is the largest."""
         self._urls, self._keys, self._traffic, self._pace = urls, list(tenants), traffic, pace
+        self._tenants = tenants
         shares = [1 / rank for rank in range(1, len(tenants))]
         largest = sum(shares) * LARGEST_TENANTS_SHARE / (1 - LARGEST_TENANTS_SHARE)
         self._shares = list(itertools.accumulate([largest or 1, *shares]))
@@ -151,13 +163,22 @@ class Clients:
         allow_many_connections()
         gc.set_threshold(100_000, 50, 1000)
         traffic, watching = self._traffic, asyncio.create_task(self._watch())
-        begins_s = (start_s + traffic.ramp_s * random.random() for _ in range(traffic.streams))
-        end_s = start_s + traffic.ramp_s + traffic.seconds
-        outcomes = await asyncio.gather(*(self._keep_chatting(at_s, end_s) for at_s in begins_s))
+        end_s, surge_s = (
+            start_s + traffic.ramp_s + traffic.seconds,
+            start_s + traffic.ramp_s + traffic.seconds // 3,
+        )
+        usual = (start_s + traffic.ramp_s * random.random() for _ in range(traffic.streams))
+        extra = (
+            surge_s + SURGE_RAMP_S * random.random() for _ in range(traffic.streams if traffic.surge_s else 0)
+        )
+        outcomes = await asyncio.gather(
+            *(self._keep_chatting(at_s, end_s) for at_s in usual),
+            *(self._keep_chatting(at_s, surge_s + traffic.surge_s, is_extra=True) for at_s in extra),
+        )
         watching.cancel()
         return list(itertools.chain(*outcomes))
 
-    async def _keep_chatting(self, begin_s: float, end_s: float) -> list[Outcome]:
+    async def _keep_chatting(self, begin_s: float, end_s: float, *, is_extra: bool = False) -> list[Outcome]:
         """The first answer is as if partly over, so that requests come at their usual rate from the start."""
         await asyncio.sleep(begin_s - time.time())
         outcomes, share = [], random.random()
@@ -166,7 +187,8 @@ class Clients:
             length = max(
                 math.ceil(min(usual, (left_s + 1 + 2 * random.random()) * self._pace.tokens_per_s)), 4
             )
-            outcomes.append(await self.complete(self._draw(length)))
+            (chat := self._draw(length)).outcome.is_extra = is_extra
+            outcomes.append(await self.complete(chat, end_s if is_extra else math.inf))
             share = 1
         return outcomes
 
@@ -176,16 +198,25 @@ class Clients:
             random.randrange(len(_TEXT) - chars),
             random.choices(self._keys, cum_weights=self._shares),
         )
-        return Chat(seed, f"{seed:x} {_TEXT[start : start + chars]}", length, key, self._pace.interval_s)
+        chat = Chat(seed, f"{seed:x} {_TEXT[start : start + chars]}", length, key, self._pace.interval_s)
+        chat.outcome.tenant = self._tenants[key]
+        return chat
 
-    async def complete(self, chat: Chat) -> Outcome:
+    async def complete(self, chat: Chat, wanted_until_s: float = math.inf) -> Outcome:
+        """One that has only been refused by `wanted_until_s` is given up."""
         outcome, self._chats[chat] = chat.outcome, None
         while trouble := await self._exchange(chat):
             outcome.troubles.append(trouble)
             is_passing = trouble.startswith(("error", "429", "503", "unreachable", "disconnected", "silent"))
             if not is_passing or _is_hopeless(outcome, time.time()):
                 break
-            if len(outcome.troubles) > 1:
+            if trouble.startswith("429") and (exchange := self._chats[chat]):
+                outcome.refused_s = time.time()
+                await asyncio.sleep(exchange.retry_after_s)
+                if outcome.was_only_refused and time.time() > wanted_until_s:
+                    break
+                chat.shorten_to(4 + (wanted_until_s - time.time()) * self._pace.tokens_per_s)
+            elif len(outcome.troubles) > 1:
                 await asyncio.sleep(RETRY_S * random.uniform(0.5, 1.5))
         del self._chats[chat]
         return chat.judge(has_ended=trouble is None)

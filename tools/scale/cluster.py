@@ -12,6 +12,7 @@ from typing import NamedTuple
 import msgspec
 import psutil
 
+from relay.accounts.totals import Usage
 from relay.cluster.cells import CELL_RINGS
 from relay.errors import UserError
 from relay.options import LiveOptions, arguments, flags
@@ -20,6 +21,7 @@ from relay.testbed.cluster import probes
 from tools.machines import Machine, Machines
 from tools.scale.machines import SEEDS, TO_LOSE
 from tools.scale.options import SITES, Loss, Pace
+from tools.scale.starving import STARVED_SHARE, held_to, with_descendants
 
 PART = (sys.executable, "-m", "tools", "scale")
 ENVIRONMENT = NODE_ENVIRONMENT | {"PYTHONPATH": str(Path(__file__).parents[2])}
@@ -58,6 +60,7 @@ class HollowCluster:
         self.gateways: list[Machine] = []
         self._machines = stack.enter_context(closing(Machines(folder)))
         self._group = stack.enter_context(closing(ProcessGroup()))
+        self._starving = stack.enter_context(ExitStack())
         self.hosts: dict[Path, Process] = {}  # Of hollow machines, by their folders.
 
     def start_gateways(self, tenants: int, options: Sequence[str]) -> None:
@@ -107,6 +110,12 @@ class HollowCluster:
         if told.returncode:
             raise UserError(told.stderr.strip())
 
+    def usage(self) -> list[Usage]:
+        done = self.gateways[0].operate("usage", "--json", "--strict")
+        if done.returncode:
+            raise UserError(done.stderr.strip())
+        return msgspec.json.decode(done.stdout, type=list[Usage])
+
     def progress(self) -> tuple[int, int]:
         """The rings that serve, and the workers that are registered."""
         if not (status := probes.status(self.gateways[0].url)):
@@ -130,7 +139,7 @@ class HollowCluster:
             raise UserError("no middle stage is healthy, so none can be lost; the host may be overloaded")
         victim = sound[-1]
         cell = [node.name for node in workers if node.pool == victim.pool]
-        if what == "cell" and len(cell) == len(workers):
+        if what in ("cell", "time") and len(cell) == len(workers):
             raise UserError(
                 "this cluster has only one cell, so none could take its streams; give more --rings"
             )
@@ -140,6 +149,7 @@ class HollowCluster:
             "cell": lambda: self._lose_workers(cell, cell),
             "gateway": self._lose_gateway,
             "etcd": self._lose_etcd,
+            "time": lambda: self._starve_cell(victim.pool, cell),
         }[what]
 
     def seeds_on(self, workers: Collection[str]) -> set[int]:
@@ -153,6 +163,19 @@ class HollowCluster:
             (folder / TO_LOSE).write_text("\n".join(names))
             process.send_signal(signal.SIGUSR1)
         return Lost(workers=concerned)
+
+    def _starve_cell(self, pool: str | None, workers: Sequence[str]) -> Lost:
+        """Until `mend`."""
+        configs = ((each, each.folder.node_config().pools) for each in self.gateways)
+        starved = [each for each, pools in configs if any(one.id == pool and one.is_held for one in pools)]
+        lost = self._lose_workers([], workers)._replace(urls=[each.url for each in starved])
+        self._starving.enter_context(
+            held_to(STARVED_SHARE, with_descendants(each.process.pid for each in starved))
+        )
+        return lost
+
+    def mend(self) -> None:
+        self._starving.close()
 
     def _lose_gateway(self) -> Lost:
         (gateway := self.gateways.pop(0)).power_off()  # The founder, which is the likeliest to lead etcd.

@@ -13,6 +13,7 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
+from relay.cli.common.admin import Cluster
 from relay.cli.common.groups import with_groups
 from relay.errors import UserError
 from relay.options import NodeOptions, check_site, listed
@@ -22,7 +23,10 @@ from tools.scale.options import SITES, Loss, Pace, Traffic
 FIRST_PORT = 16000
 Json = Annotated[bool, Option("--json", help="Print the figures as one line of JSON.")]
 FirstPort = Annotated[int, Option(min=1, max=60_000, help="Hollow workers take free ports from here on.")]
+Start = Annotated[float | None, Option(help="Seconds since the epoch.", show_default="now")]
 StateDir = Annotated[Path | None, Option(help="A new folder, in which the logs are kept.")]
+
+LimitEvery = Annotated[int, Option(min=0, help="One in so many tenants gets limits, too high to be reached.")]
 
 scale = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -40,16 +44,18 @@ def whole_run(
         list[Loss] | None,
         Option(help="After a third of --seconds. If repeated, each has a run, on what the last one left."),
     ] = None,
+    limit_every: LimitEvery = 0,
     idle_s: Annotated[int, Option(min=0, help="First, a run of this long with no streams.")] = 0,
     state_dir: StateDir = None,
     node_port: FirstPort = FIRST_PORT,
     as_json: Json = False,
 ) -> None:
-    """Load real fronts, gateways and etcd, whose workers are hollow. Exits 1 if a stream is wrong or cut."""
+    """Load real gateways, with hollow workers. Exits 1 for a wrong or cut stream, or a wrong bill."""
     if context.invoked_subcommand:
         return
     from tools.scale.cluster import HollowCluster, Layout
-    from tools.scale.run import await_forming, measure
+    from tools.scale.outcomes import Outcome, usage_check
+    from tools.scale.run import await_forming, measure, set_limits
 
     layout, began_s = Layout.of(rings, gateways), time.monotonic()
     if Loss.GATEWAY in (lose or ()) and layout.gateways < 3:
@@ -62,12 +68,19 @@ def whole_run(
         cluster.start_workers(pace, node_port)
         await_forming(cluster, tell)
         formed_s = round(time.monotonic() - began_s, 1)
+        if limit_every:
+            limited = (f"t{number}" for number in range(limit_every - 1, tenants, limit_every))
+            set_limits(Cluster(state_dir=cluster.gateways[0].folder.path), limited)
         runs = [(Traffic(streams=0, seconds=idle_s), Loss.NOTHING)] if idle_s else []
         runs += [(traffic, loss) for loss in lose or [Loss.NOTHING]]
-        has_failed = False
+        has_failed, so_far = False, list[Outcome]()
         for load, loss in runs:
             tell(f"Running {load.streams:,} streams, and losing {loss}")
-            has_failed |= _show(measure(cluster, load, pace, loss) | {"formed_s": formed_s}, as_json=as_json)
+            figures, outcomes = measure(cluster, load, pace, loss)
+            so_far += outcomes
+            if len(cluster.gateways) == layout.gateways:  # A lost one's last two seconds are missing.
+                figures |= usage_check(so_far, cluster.usage())
+            has_failed |= _show(figures | {"formed_s": formed_s}, as_json=as_json)
     raise typer.Exit(has_failed)
 
 
@@ -82,7 +95,8 @@ def squeeze(
 ) -> None:
     """Starve the gateways of processor time for a while. Exits 1 unless all is well a minute afterwards."""
     from tools.scale.cluster import STAGES, HollowCluster, Layout
-    from tools.scale.squeeze import RECOVERY_S, run_squeeze, split_cores
+    from tools.scale.outcomes import RECOVERY_S
+    from tools.scale.squeeze import run_squeeze, split_cores
 
     cores, layout = (
         split_cores(gateway_cores),
@@ -154,7 +168,7 @@ def clients(
     pace: Pace,
     api_keys: Annotated[Path, Option(help="KEY TENANT on each line. The first tenant is the largest.")],
     out: Annotated[Path, Option(help="For each request's outcome.")],
-    start: Annotated[float | None, Option(help="Seconds since the epoch.", show_default="now")] = None,
+    start: Start = None,
     start_file: Annotated[Path | None, Option(help="Make --out, and then wait for --start in this.")] = None,
 ) -> None:
     """Keep streams in flight, in this one process, which can read about 4,000."""
@@ -178,17 +192,66 @@ def clients(
 
 
 @scale.command()
+@with_groups
+def limits(
+    cluster: Cluster,
+    api_keys: Annotated[Path, Option(help="As given to `clients`.")],
+    every: Annotated[int, Option(min=1, help="One in so many of its tenants.")] = 10,
+) -> None:
+    """Give some tenants limits that are too high to be reached, so that they use the rate limiters."""
+    from relay.coordinator.keys.keys_file import read_keys
+    from tools.scale.run import set_limits
+
+    set_limits(cluster, list(dict.fromkeys(read_keys(api_keys).values()))[every - 1 :: every])
+
+
+@scale.command()
+def starve(
+    pid: Annotated[int, Argument(min=2, help="Of this machine's `relay serve` or `relay join`.")],
+    seconds: Annotated[int, Option(min=1)] = 60,
+    start: Start = None,
+) -> None:
+    """Hold a gateway's processes to a thirtieth of a processor each, for a while."""
+    import psutil
+
+    from tools.scale.run import sleep_until
+    from tools.scale.starving import STARVED_SHARE, held_to, with_descendants
+
+    if not (psutil.pid_exists(pid) and {"serve", "join"} & {*psutil.Process(pid).cmdline()}):
+        raise UserError(f"process {pid} is no `relay serve` or `relay join`")
+    sleep_until(start or 0)
+    with held_to(STARVED_SHARE, with_descendants([pid])):
+        time.sleep(seconds)
+
+
+@scale.command()
 def report(
     files: Annotated[list[Path], Argument(exists=True, dir_okay=False)],
     real_rings: Annotated[
         bool, Option("--real-rings", help="Some rings were real, so the reference's tokens are right too.")
     ] = False,
+    usage: Annotated[
+        Path | None,
+        Option(exists=True, help="From `relay usage --json`, after these requests and no others."),
+    ] = None,
+    lost_at: Annotated[int | None, Option(help="When there was a fault, in seconds since the epoch.")] = None,
+    lost_url: Annotated[
+        list[str] | None, Option(help="A front that it concerned. The rest are compared.")
+    ] = None,
     as_json: Json = False,
 ) -> None:
     """Add up the outcomes that `clients` wrote."""
-    from tools.scale.outcomes import read_outcomes, summary
+    import msgspec
 
-    outcomes, figures = read_outcomes(files), {}
+    from relay.accounts.totals import Usage
+    from tools.scale.outcomes import AFTER_LOSS_S, bystanders, read_outcomes, summary, usage_check
+
+    outcomes, figures = read_outcomes(files), dict[str, object]()
+    if usage:
+        figures |= usage_check(outcomes, msgspec.json.decode(usage.read_bytes(), type=list[Usage]))
+    if lost_at:
+        others = [each for each in outcomes if not {*each.urls} & {*(lost_url or ())}]
+        figures["others"] = bystanders(others, lost_at, AFTER_LOSS_S)
     if real_rings:
         from tools.scale.real_rings import judge_again
 
@@ -210,6 +273,6 @@ def _tell(began_s: float, update: str) -> None:
 
 
 def _show(figures: Mapping[str, object], *, as_json: bool) -> bool:
-    """Returns whether any stream was wrong or cut."""
+    """Returns whether any stream was wrong or cut, or any bill was wrong."""
     typer.echo(json.dumps(figures, indent=None if as_json else 2))
-    return bool(figures["wrong"] or figures["cut"])
+    return bool(figures["wrong"] or figures["cut"] or figures.get("wrong_bills"))

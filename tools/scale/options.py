@@ -15,6 +15,7 @@ class Loss(StrEnum):
     GATEWAY = "gateway"
     CELL = "cell"  # All its workers.
     ETCD = "etcd"  # All its members, which every cell shares.
+    TIME = "time"  # That of a cell's gateways, which are starved for a third of the run.
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -35,5 +36,8 @@ class Traffic:
     streams: Annotated[int, Option(min=0, help="Kept in flight. With 0, the idle cost is measured.")] = 200
     seconds: Annotated[int, Option(min=1, help="How long all of them run, after the ramp.")] = 30
     ramp_s: Annotated[int, Option(min=0, help="The streams begin evenly over this time.")] = 15
+    surge_s: Annotated[
+        int, Option(min=0, help="After a third of --seconds, twice the streams for so long.")
+    ] = 0
     output_tokens: Annotated[int, Option(min=4, max=4000, help="An answer's length, give or take.")] = 500
     prompt_chars: Annotated[int, Option(min=1, max=10_000, help="A prompt's length.")] = 1600

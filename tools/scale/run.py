@@ -2,10 +2,12 @@
 
 import math
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
+from relay.cli.common.admin import Cluster
+from relay.cluster.keys.tenants import SetTenant, Tenant
 from relay.errors import UserError
 from relay.options import arguments, flags
 from relay.system.disk import write_whole
@@ -46,7 +48,9 @@ class Load:
         (start_file := cluster.folder / "start").unlink(missing_ok=True)
         self._clients: dict[Path, Process] = {}
         urls = [each.url for each in cluster.gateways]
-        processes = processes or math.ceil(traffic.streams / STREAMS_A_PROCESS)
+        processes = processes or math.ceil(
+            traffic.streams * (2 if traffic.surge_s else 1) / STREAMS_A_PROCESS
+        )
         for number in range(processes):
             share = replace(traffic, streams=len(range(number, traffic.streams, processes)))
             out = cluster.folder / f"clients-{number}.jsonl"
@@ -70,16 +74,26 @@ def sleep_until(at_s: float) -> None:
     time.sleep(max(at_s - time.time(), 0))
 
 
-def measure(cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss) -> dict[str, object]:
+def set_limits(cluster: Cluster, tenants: Iterable[str]) -> None:
+    """Too high to refuse anything, so that every request of theirs waits for a rate limiter and is served."""
+    settings = [SetTenant(name, max_streams=10**6, tokens_per_minute=10**10) for name in tenants]
+    cluster.call("POST", "tenants", list[Tenant], settings)
+
+
+def measure(
+    cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss
+) -> tuple[dict[str, object], list[Outcome]]:
     """A loss comes after a third of the steady time."""
     cluster.wait_until(lambda: cluster.progress()[0])
     layout, (rings, workers) = cluster.layout, cluster.progress()
     lose = None if loss == "nothing" else cluster.prepare_loss(loss)
-    load = Load(cluster, traffic, pace)
+    load, lapsed_before = Load(cluster, traffic, pace), cluster.lapses()
     sleep_until(load.steady.start)
     meter, lost_s = Meter(), load.steady.start + traffic.seconds // 3
     sleep_until(lost_s)
     lost = lose() if lose else None
+    sleep_until(lost_s + traffic.seconds // 3)
+    cluster.mend()
     sleep_until(load.steady.stop)
     used, outcomes = meter.read(), load.outcomes()
     figures = {
@@ -88,6 +102,7 @@ def measure(cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss) ->
         "gateways": layout.gateways,
         "streams": traffic.streams,
         **summary(outcomes),
+        "lapsed": cluster.lapses() - lapsed_before,
         "busiest_process_cores": max(use.busiest_cores for use in used.values()),
         "processes": {kind: use._asdict() for kind, use in used.items()},
     }
@@ -95,7 +110,7 @@ def measure(cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss) ->
         others = _unconcerned(outcomes, lost, cluster.seeds_on(lost.workers), lost_s)
         span_s = min(AFTER_LOSS_S, traffic.seconds // 3)
         figures |= {"lost": loss, "others": bystanders(others, lost_s, span_s)}
-    return figures
+    return figures, outcomes
 
 
 def _unconcerned(outcomes: Sequence[Outcome], lost: Lost, seeds: set[int], lost_s: int) -> list[Outcome]:

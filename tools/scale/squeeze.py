@@ -16,7 +16,7 @@ from tools.scale.outcomes import summary
 from tools.scale.run import Load, await_forming, sleep_until
 
 BUSY_LOOPS_A_CORE = 30
-RECOVERY_S, WATCH_S, LOOK_EVERY_S = 60, 90, 5
+WATCH_S, LOOK_EVERY_S = 90, 5
 CALM_S = 10
 STREAMS, TENANTS = 8, 100
 
