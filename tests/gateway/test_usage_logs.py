@@ -1,9 +1,10 @@
 """Usage logs add up to what clients were sent, however they are copied, and however old a copy is (P113)."""
 
 import asyncio
+import math
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import ExitStack, closing
 from functools import partialmethod
 from operator import le
 from random import Random
@@ -16,10 +17,13 @@ from relay.accounts.open_requests import MAX_USERS_A_DAY, OTHER_USERS, Accounts,
 from relay.accounts.pages import PAGE_ROWS
 from relay.accounts.records import Part
 from relay.accounts.schema import MAX_RECORDS
-from relay.accounts.totals import Counts, Heading, Row, Usage
+from relay.accounts.totals import OUTPUTS, Counts, Heading, Row, Usage
 from relay.accounts.usage_log import UsageLog
+from relay.backend.interface import Sampling
+from relay.cluster.keys.tenants import Tenant
 from relay.gateway.protocol.bills import Label, Line, Summary
-from relay.gateway.protocol.messages import Report
+from relay.gateway.protocol.messages import Report, Start
+from relay.ring.messages import Job
 from tests.gateway.billing import (
     ACME,
     accounts_in,
@@ -188,3 +192,28 @@ def test_a_flood_of_refusals_pushes_out_only_older_refusals(one):
     one.write("a", 0, 0, [], {"refused": flood})
 
     assert [len(one.parts(request_id, 9)) for request_id in ("served", "refused", "flood")] == [1, 0, 9]
+
+
+def test_open_streams_counts_are_saved_without_their_lines_and_outlive_their_coordinator(tmp_path, other):
+    async def story() -> list[str]:
+        running = asyncio.create_task((accounts := accounts_in(tmp_path)).run())
+        job, tail = Job("acme", (1,) * 10, 99, Sampling(0)), accounts.usage_log.tail
+        with ExitStack() as stack:
+            starts = [Start(1, (), job, (), Label(serial)) for serial in "abc"]
+            requests = [
+                stack.enter_context(accounts.metering(each, ACME, Tenant("acme"))).request for each in starts
+            ]
+            accounts.on_told((each, Line(10, 0, 1)) for each in requests)
+            await accounts.finish(math.inf)
+            version = tail.version
+            accounts.on_told((each, Line(10, 0, 5)) for each in requests)
+            changed = [row.name for _, row in tail.changed(version)]
+            accounts.on_told([(requests[1], Line(10, 0, 3))])  # It came late.
+        await save(accounts, Report(0, (), "", Label("a"), Line(10, 0, 4, is_final=True)))
+        running.cancel()
+        return changed
+
+    assert asyncio.run(story()) == [OUTPUTS]
+    with closing(Database(tmp_path)) as database:
+        copy_some(database, other)
+        assert total(database) == total(other) == Counts(3, 30, 0, 4 + 5 + 5)

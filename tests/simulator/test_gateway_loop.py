@@ -6,6 +6,7 @@ from contextlib import suppress
 from itertools import pairwise
 
 from relay.backend.interface import Sampling
+from relay.coordinator.fronts import MANY_STREAMS
 from relay.front.coordinators import WAKES_A_PASS
 from relay.gateway.interface import StreamError
 from relay.ring.messages import Job
@@ -81,3 +82,17 @@ def test_a_tenants_answer_does_not_wait_behind_anothers_flood():
     answered = in_each_pass_of_a_backlog(sim, last.done)
 
     assert not answered[0] and answered[5]
+
+
+def test_a_busy_coordinator_gathers_later_tokens_and_loses_none_when_it_is_lost():
+    profile, off = Profile(hops_ms=(5, 5, 5, 5), layer_step_ms=1), SpeculationConfig("off")
+    sim = Simulation(profile=profile, speculation=off, poison=False, capacity_pages=PAGES, front_count=1)
+    streams = [sim.submit_job(Job("a", (1, 2), 12, Sampling(seed))) for seed in range(MANY_STREAMS + 50)]
+    ((name, gateway),) = [each for each in sim.gateways.items() if each[0].endswith("0")]
+
+    sim.run_until(lambda: any(link.gathered for link in gateway.fronts._links.values()))
+    sim.crash(name)
+    sim.restart(name)
+    sim.finish()
+
+    assert all(each.tokens == sim.unsplit(each.job) and not each.failures for each in streams)

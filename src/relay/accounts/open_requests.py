@@ -61,7 +61,7 @@ class OpenRequest:
 
     @property
     def line(self) -> Row | None:
-        return self._told and self._row_of(self._told)
+        return self._row_of(self._told) if self._told else None
 
     def _row_of(self, line: Line) -> Row:
         assert self.payer is not None

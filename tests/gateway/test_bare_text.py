@@ -1,0 +1,57 @@
+"""The short way from tokens to a chunk of text gives the same bytes as the long one."""
+
+import json
+from random import Random
+
+import pytest
+
+from relay.front.reply.choice import Piece, make_choices
+from relay.front.routes import ROUTES
+from relay.gateway.interface import Progress
+from tests.gateway.billing import model
+
+PROMPTS = {
+    "/v1/completions": {"prompt": "Hi"},
+    "/v1/chat/completions": {"messages": [{"role": "user", "content": "Hi"}]},
+}
+USAGE = {"stream_options": {"include_usage": True, "continuous_usage_stats": True}}
+
+
+def stream_of(path: str, fields: dict, *, may_be_short: bool) -> tuple[bytes, str, int]:
+    """Its events, the text that an error would carry, and how often the short way was taken."""
+    body = PROMPTS[path] | {"stream": True, "max_tokens": 200, "seed": 1} | fields
+    parsed, rng = ROUTES[path].prepare(json.dumps(body).encode(), model(), None), Random(0)
+    reply, events, short = (
+        ROUTES[path].reply(parsed, choices := make_choices(parsed, model()), model()),
+        b"",
+        0,
+    )
+    while running := [each for each in choices if not each.has_ended]:
+        # The lowest are single bytes, and so make broken characters, quotes and percent signs.
+        choice, tokens = rng.choice(running), [rng.randrange(10, 400) for _ in range(rng.randint(1, 3))]
+        if may_be_short and (text := choice.take_if_text(Progress(tokens, (), ()))) is not None:
+            event = reply.text_event(choice, tokens, text)
+            events += event or reply.events(choice, Piece.of_text(tokens, text))
+            short += bool(event)
+        else:
+            events += reply.events(choice, choice.take(Progress(tokens, (), ())))
+    stamp = b'"created":%d' % json.loads(events.split(b"\n")[0].removeprefix(b"data: "))["created"]
+    return events.replace(reply.id.encode(), b"").replace(stamp, b""), choices[0].committed_text, short
+
+
+@pytest.mark.parametrize("path", PROMPTS)
+@pytest.mark.parametrize(
+    ("fields", "is_bare"),
+    [
+        ({}, True),
+        ({"return_token_ids": True, "n": 2}, True),
+        ({"stop_token_ids": [*range(50, 55)]}, True),
+        ({"stop": ["e"]}, False),
+        (USAGE, False),
+    ],
+)
+def test_both_ways_give_the_same_stream(path, fields, is_bare):
+    *short_way, times = stream_of(path, fields, may_be_short=True)
+    *long_way, _ = stream_of(path, fields, may_be_short=False)
+
+    assert short_way == long_way and bool(times) == is_bare
