@@ -146,9 +146,16 @@ def test_an_operator_is_told_that_a_ring_waits_for_a_spare():
     assert told(11) is told(13) is None and "waits for 1 more" in told(12)
 
 
+def with_no_memory_to_spare(each_city: int, **settings) -> Cluster:
+    cluster = Cluster(footprint=Footprint((10**9,) * 8), **settings)
+    cluster.join(*(f"{site}{n}" for site in SITES for n in range(each_city)), memory_bytes=25 * 10**8)
+    cluster.decide()
+    return cluster
+
+
 @pytest.mark.parametrize("gone", [4, 1])
 def test_a_ring_is_retired_once_the_machines_that_it_waits_for_are_removed(gone):
-    cluster = Cluster(2, rings=2)
+    cluster = with_no_memory_to_spare(2, rings=2)
     names = cluster.workers(1)[:gone]
     for name in names:
         del cluster.members[name]
@@ -163,7 +170,7 @@ def test_a_ring_is_retired_once_the_machines_that_it_waits_for_are_removed(gone)
 
 
 def test_the_last_ring_is_never_retired():
-    cluster = Cluster(1)
+    cluster = with_no_memory_to_spare(1)
     cluster.removed.add(cluster.members.pop("per0").peer.name)
     cluster.decide(), cluster.decide(after_s=60), cluster.decide(after_s=60)
 

@@ -42,7 +42,7 @@ def is_whole(cluster: Cluster) -> bool:
 
 
 def could_be_whole(cluster: Cluster) -> bool:
-    """By trying every choice of workers, in every order, with every split."""
+    """By trying every choice of workers, in every order, with every split. A first ring is never short."""
     wanted = cluster.planner.settings
     workers = [member for member in cluster.members.values() if member.role == "worker"]
     return any(
@@ -50,8 +50,9 @@ def could_be_whole(cluster: Cluster) -> bool:
             can_hold(worker, range(*edges), wanted)
             for worker, edges in zip(order, pairwise((0, *cuts, wanted.layers)), strict=True)
         )
-        for order in permutations(workers, wanted.stages)
-        for cuts in combinations(range(1, wanted.layers), wanted.stages - 1)
+        for stages in range(1 if cluster.rings else wanted.stages, wanted.stages + 1)
+        for order in permutations(workers, stages)
+        for cuts in combinations(range(1, wanted.layers), stages - 1)
     )
 
 

@@ -81,6 +81,8 @@ class Member(Struct, frozen=True):
     front_is_stopping: bool = False
     fetched_spec: Text = ""  # See `NodeConfig`.
     failed_layer: Count | None = None  # The first of the layers that this spare last failed to load.
+    has_full_disk: bool = False
+    next_layers: tuple[Count, Count] | None = None  # Those that a `Plan.next` gives it, once it has them.
 
     def __post_init__(self) -> None:
         if max(*astuple(self.layer_cost), self.rated_layer_s) > MAX_LAYER_S:
@@ -126,6 +128,13 @@ class StageSpec(Struct, frozen=True):
         return range(self.first_layer, self.stop_layer)
 
 
+class Split(Struct, frozen=True):
+    """The stages that a ring is about to change to, once their workers have the layers."""
+
+    stages: Annotated[tuple[StageSpec, ...], Meta(min_length=1, max_length=MAX_STAGES)]
+    capacity_pages: Count
+
+
 class Plan(Struct, frozen=True, tag=True):
     """One ring. With no stages, it has been dissolved."""
 
@@ -137,6 +146,13 @@ class Plan(Struct, frozen=True, tag=True):
     draining: bool = False  # It takes no new streams, and those that it has move to other rings.
     earlier_pages: Count = 0  # The largest capacity of its earlier generations.
     may_part: bool = False  # Nobody asked for its twin, so either may go back to being the other's spares.
+    next: Split | None = None
+    # If it has fewer stages than were asked for: the workers that it last had them all on.
+    former: Annotated[tuple[Peer, ...], Meta(max_length=MAX_STAGES)] = ()
+
+    @property
+    def next_stages(self) -> tuple[StageSpec, ...]:
+        return self.next.stages if self.next else ()
 
     @property
     def most_pages(self) -> int:

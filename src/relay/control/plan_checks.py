@@ -21,7 +21,11 @@ def flaw(plan: Plan, layers: int | None = None) -> str | None:
     peers = [peer for spec in plan.stages for peer in (spec.worker, spec.twin) if peer]
     if len(set(peers)) < len(peers):
         return "the plan's stages share a worker"
-    return None if plan.capacity_pages else "the plan's KV cache is empty"
+    if not plan.capacity_pages:
+        return "the plan's KV cache is empty"
+    if not (split := plan.next):
+        return None
+    return flaw(replace(plan, stages=split.stages, capacity_pages=split.capacity_pages, next=None), layers)
 
 
 class PlanAudit:

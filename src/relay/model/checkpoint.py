@@ -5,6 +5,7 @@ import hashlib
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
+from io import BufferedIOBase
 from pathlib import Path
 
 import msgspec
@@ -38,6 +39,10 @@ class Checkpoint:
         self.special_tokens, self.has_head = source.special_tokens, source.has_head
         # Called before tensors are read. A joiner, whose files have holes, sets it to fetch them.
         self.supply: Callable[[Sequence[Extent]], None] = lambda _: None
+        # With no room on its disk, a joiner then opens them in memory.
+        self.open_extent: Callable[[Extent], BufferedIOBase] = Extent.open
+        # Like `supply`, but from any thread, and for tensors that may be wanted later.
+        self.prefetch: Callable[[Sequence[Extent]], None] = lambda _: None
         # Called once they have been packed on disk. A joiner then makes holes of them again.
         self.release: Callable[[Sequence[Extent]], None] = lambda _: None
         self._source, self._digests = source, digests
@@ -107,7 +112,7 @@ class Checkpoint:
         tensor, digest = self.tensors[name], hashlib.sha256()
         self.supply(tensor.extents)
         try:
-            for piece in tensor.read(tensor.size_bytes // count):
+            for piece in tensor.read(tensor.size_bytes // count, self.open_extent):
                 digest.update(piece)
                 yield piece
         except OSError as error:

@@ -3,6 +3,7 @@
 import math
 import mmap
 from collections.abc import Callable, Iterator, Mapping
+from io import BufferedIOBase
 from pathlib import Path
 from typing import NamedTuple
 
@@ -56,6 +57,12 @@ class Extent(NamedTuple):
     def whole(file: Path) -> "Extent":
         return Extent(file, 0, file.stat().st_size)
 
+    def open(self) -> BufferedIOBase:
+        """At its start. Raises OSError."""
+        stream = self.file.open("rb")
+        stream.seek(self.start)
+        return stream
+
     def split(self, count: int) -> list["Extent"]:
         size_bytes = (self.stop - self.start) // count
         return [Extent(self.file, at, at + size_bytes) for at in range(self.start, self.stop, size_bytes)]
@@ -95,16 +102,18 @@ class StoredTensor(NamedTuple):
     transposed: bool = False  # Once it is cut, each of its matrices is `(inputs, outputs)`.
     rotated: bool = False  # Products use it as `INT8`. A row that is looked up is still of its `kind`.
 
-    def read(self, piece_bytes: int) -> Iterator[memoryview]:
+    def read(
+        self, piece_bytes: int, opener: Callable[[Extent], BufferedIOBase] = Extent.open
+    ) -> Iterator[memoryview]:
         """Its bytes, in pieces that overwrite each other. Raises OSError."""
         # Zeroing a bytearray this large would hold the GIL for longer than a heartbeat.
         piece, filled = memoryview(mmap.mmap(-1, piece_bytes, mmap.MAP_PRIVATE)), 0
-        for file, start, stop in self.extents:
-            with file.open("rb") as stream:
-                stream.seek(start)
+        for extent in self.extents:
+            with opener(extent) as stream:
+                stop = stream.tell() + extent.stop - extent.start
                 while count := min(stop - stream.tell(), piece_bytes - filled):
                     if stream.readinto(piece[filled : filled + count]) < count:
-                        raise cut_short(file)
+                        raise cut_short(extent.file)
                     if not (filled := (filled + count) % piece_bytes):
                         yield piece
         if filled:

@@ -74,7 +74,7 @@ class Monitor:
         """The largest KV cache of the open rings that keep their workers, and of the rings that do not."""
         staying_slots = leaving_slots = 0
         for ring in self.rings.values():
-            if any(spec.worker in self._draining for spec in ring.plan.stages):
+            if ring.plan.next or any(spec.worker in self._draining for spec in ring.plan.stages):
                 leaving_slots = max(leaving_slots, ring.slots)
             elif ring.is_open:
                 staying_slots = max(staying_slots, ring.slots)
@@ -93,6 +93,8 @@ class Monitor:
         if plan.stages:
             self.rings[plan.ring] = Ring(plan, self._timing, now_s)
             self._hoped_s[plan.ring] = self._hoped_s[plan.ring] if before else now_s
+            if before and before.plan.next and before.is_open:
+                self.rings[plan.ring].planned_s = now_s
             if before:
                 self.rings[plan.ring].inherited = inherited(
                     plan, before.plan, before.status, before.inherited
@@ -111,6 +113,8 @@ class Monitor:
         """Call at every heartbeat."""
         self._now_s, late_s = now_s, lateness_s(self.contacts.items())
         for ring in self.rings.values():
+            if now_s < ring.planned_s + self._timing.drain_s and self.is_loading(ring):
+                ring.answered_s = now_s
             ring.look(now_s)
             if self.contacts[ring.first_stage].silent_s(now_s) > self._timing.confirm_s:
                 ring.see(Seen.SILENCE)  # However long its steps are.

@@ -181,6 +181,7 @@ class Ring:
         self.inherited: dict[int, float] = {}  # By earlier generation: the share of its pages that this has.
         self.refused_s = -math.inf  # When its KV cache last had no room.
         self.hung_up_s = -math.inf  # When one of its stages last closed its link to us, as the killed do.
+        self.planned_s = -math.inf  # When it began, if it is a new split of a ring that was serving.
         self._own_spare = 0.0  # Its spare share, as it was before it took on any of another ring's work.
         self.stragglers = Stragglers(plan, timing)
         self.answered_s = self._reported_s = self._uncopied_s = now_s
@@ -267,7 +268,9 @@ class Ring:
 
     @property
     def is_open(self) -> bool:
-        return POLICIES[self.state].is_up and not self.plan.draining
+        """New requests wait for a planned split to load, since nothing has failed."""
+        is_awaited = self.state is State.STARTING and self.planned_s > -math.inf
+        return (POLICIES[self.state].is_up or is_awaited) and not self.plan.draining
 
     @property
     def is_being_left(self) -> bool:

@@ -8,6 +8,8 @@ import math
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import asdict, replace
+
 from relay.cluster.plan import Member, Peer, Plan, StageSpec
 from relay.control.planner.footprint import Footprint
 from relay.placement.timing import Timing
@@ -54,6 +56,7 @@ class Assignments:
     def __init__(self, me: Member, footprints: Footprints, timing: Timing) -> None:
         self.assignment: Assignment | None = None
         self._covered: list[Assignment] = []  # As a spare, the stages whose pages it is sent.
+        self._coming: Assignment | None = None  # Its stage in a ring's next split.
         self.detector = FailureDetector(timing)
         self.workers: Sequence[Peer] = ()  # Who is registered. Only a hint.
         self._me, self._memory_bytes, self._footprints = me.peer, me.memory_bytes, footprints
@@ -66,6 +69,7 @@ class Assignments:
         self._plans[plan.ring] = plan
         before, self.assignment = self.assignment, self._find(lambda spec: spec.worker)
         self._covered = [*self._find_all(lambda spec: None if spec.twin else spec.partner)]
+        self._coming = next(self._in_next_splits(), None)
         if self.assignment == before:
             return False
         generation = self.assignment.plan.generation if self.assignment else 0
@@ -76,6 +80,8 @@ class Assignments:
         """The layers to keep loaded. A spare preloads those of a stage in its city, to take over sooner."""
         if self.assignment:
             return self._shard_of(self.assignment, self.assignment.plan.capacity_pages)
+        if self._coming:
+            return self._shard_of(self._coming, self._coming.plan.capacity_pages)
         vacated = self._find(lambda spec: self._me if spec.worker.name == self._me.name else None)
         expected = vacated or self._find(lambda spec: spec.successor) or self._find(lambda spec: spec.spare)
         if expected and (shard := self._affordable(expected)):
@@ -90,6 +96,27 @@ class Assignments:
             return held
         earlier_spares = sum(peer.name < self._me.name for peer in self._spares(self._me.site))
         return shards[earlier_spares % len(shards)]
+
+    def _in_next_splits(self) -> Iterator[Assignment]:
+        for plan in self._plans.values():
+            for at, spec in enumerate(plan.next_stages):
+                if plan.next and spec.worker == self._me:
+                    yield Assignment(replace(plan, **asdict(plan.next)), at)
+
+    @property
+    def next_layers(self) -> range | None:
+        """Those that a ring's next split gives it."""
+        return self._coming.spec.layers if self._coming else None
+
+    @property
+    def neighbours_layers(self) -> list[int]:
+        """With its own. If its ring loses a stage that has no partner, its new ones are among these."""
+        if not (ours := self.assignment):
+            return []
+        specs = ours.plan.stages
+        if all(spec.partner for spec in specs):
+            return []
+        return [layer for spec in specs[max(ours.stage - 1, 0) : ours.stage + 2] for layer in spec.layers]
 
     def _affordable(self, stage: Assignment) -> Shard | None:
         """Another's stage, with the cache that the planner would give us for it. None if it does not fit."""

@@ -6,9 +6,11 @@ import hashlib
 import math
 import os
 import secrets
+import shutil
 import signal
 import time
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import cache, partial
 from pathlib import Path
@@ -48,12 +50,15 @@ from relay.worker.loading import Loaded, load, rate_one_layer, time_one_layer
 from relay.worker.memory import Budget
 from relay.worker.modelled_cost import ModelledCost
 from relay.worker.page_files import start_disk
+from relay.worker.prefetch import Prefetcher, fetch_layer
 from relay.worker.stage_runner import StageRunner
 from relay.worker.survey import survey
 from relay.worker.warm import warm
 from relay.worker.watchdog import LOADING_LIMIT_S, MIN_HANG_S, UnfitError
 
 DRAIN_LIMIT_S = 600.0
+FULL_DISK_BYTES = 16 * 2**20
+_DISK_EVERY_S = 2.0
 _HEARTBEATS_TO_BE_HEARD = 4
 _YOUNG_OBJECTS = 20_000  # The GC's first threshold. A step makes thousands of objects, which soon die.
 
@@ -126,13 +131,15 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     start_own_disk = partial(start_disk, settings.kv_cache)
     cell = cell_of(settings.pool, node_config)
     worker = Worker(host, member, cell, checkpoint.config, footprints, runner, timing, start_own_disk)
+    worker.prefetcher = Prefetcher(partial(fetch_layer, checkpoint))
     timing.adopt(node_config().settings)
     following = partial(_follow, node_config, timing, worker.membership)
     pulsing = partial(_keep_pulsing, worker.engine, timing)
     reporting = partial(_report_clock, credentials, worker.membership)
     watching = partial(watch.run, worker.engine.change_drafter)
+    measuring = partial(_watch_disk, settings.kv_cache.parent, worker.membership)
     try:
-        await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights, following, reporting)
+        await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights, following, reporting, measuring)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
@@ -179,6 +186,14 @@ async def _report_clock(credentials: Credentials, membership: Coordinators) -> N
         await asyncio.sleep(LOOK_EVERY_S)
 
 
+async def _watch_disk(folder: Path, membership: Coordinators) -> None:
+    while True:
+        with suppress(OSError):
+            usage = await asyncio.to_thread(shutil.disk_usage, folder)
+            membership.publish(has_full_disk=usage.free < FULL_DISK_BYTES)
+        await asyncio.sleep(_DISK_EVERY_S)
+
+
 async def _keep_weights() -> None:
     """Not at once: a worker that has just started has yet to map the files that it needs."""
     while True:
@@ -216,6 +231,7 @@ class Worker:
         self._survey_is_outdated = asyncio.Event()
         self._shard: Shard | None = None  # What it should hold.
         self._assignments = Assignments(me, footprints, timing)
+        self.prefetcher: Prefetcher | None = None  # Without one, it has every layer.
         self.membership = Coordinators(
             host, replace(me, loading=True), cell, timing, self._on_view, self._on_workers
         )
@@ -283,6 +299,7 @@ class Worker:
             heartbeats_loaded = heartbeats_loaded + 1 if self.runner.holds(self._shard) else 0
             is_loading = heartbeats_loaded < _HEARTBEATS_TO_BE_HEARD
             self.membership.publish(loading=is_loading, failed_layer=self.engine.failed_layer)
+            self.membership.publish(next_layers=self._prepare_next_layers(is_loading))
             if non_finite_steps != (non_finite_steps := self.runner.nan_guard.events):
                 log.error("a step gave a non-finite value", steps=non_finite_steps)
             suspicions = self._dispatcher.heartbeat(self._host.now_s())
@@ -294,6 +311,16 @@ class Worker:
             if _ways(forwarded := self.links.forwarded) != _ways(self.membership.member.forwarded):
                 self.membership.publish(forwarded=forwarded)
             await asyncio.sleep(HEARTBEAT_S)
+
+    def _prepare_next_layers(self, is_loading: bool) -> tuple[int, int] | None:
+        """Returns those of a ring's next split, once it has them: a spare in memory, and a stage on disk."""
+        assignments, is_ready = self._assignments, not is_loading
+        layers = assignments.next_layers
+        if self.prefetcher:
+            needed = layers if is_ready and layers and assignments.assignment else ()
+            likely = assignments.neighbours_layers if is_ready else ()
+            is_ready &= self.prefetcher.keep(needed, likely, self._host.now_s())
+        return (layers.start, layers.stop) if layers and is_ready else None
 
     def _on_assigned(self, ours: Assignment | None, shard: Shard | None) -> None:
         self._shard, is_loading = shard, self.membership.member.loading or not self.runner.holds(shard)

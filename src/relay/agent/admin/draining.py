@@ -11,12 +11,15 @@ from relay.agent.admin.commands import Commands
 from relay.agent.etcd.connection import EtcdConnection, pool_prefix, with_edition
 from relay.agent.etcd.in_use import EtcdInUse
 from relay.agent.etcd.rules import ELECTION_S
+from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.plan import Member, View
 from relay.cluster.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, machine_of
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Json, Snapshot, put
 from relay.control.membership import LEASE_S
+from relay.control.planner.resizing import can_do_without
+from relay.control.planner.settings import Settings
 from relay.gateway.errors import ApiError
 from relay.transport.tls import Credentials
 
@@ -29,11 +32,15 @@ REQUEST_LEASE_S = 30  # A node goes on draining once it has seen the request, so
 class Drains:
     """Every method raises ApiError."""
 
-    def __init__(self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse, own: Credentials) -> None:
+    def __init__(
+        self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse, own: Credentials, pools: PoolController
+    ) -> None:
         self._commands, self._gossiper, self._etcd, self._own = commands, gossiper, etcd, own
+        self._pools = pools
 
     async def begin(self, name: str) -> dict[str, Member]:
         """Asks the node to drain, if the cluster can do without it. Returns it, by its pools."""
+        planning = {} if name.endswith(GATEWAY_SUFFIX) else await self._pools.planning()
         async with self._commands.exclusively() as turn:
             with _explained(name):
                 roster = self._gossiper.roster
@@ -42,7 +49,11 @@ class Drains:
                     for pool in roster.catalog.live
                 }
                 its_views = {pool: view for pool, view in views.items() if name in view.members}
-                members = {pool: drainable(view, name) for pool, view in (its_views or {"": View()}).items()}
+                needs = {id: planning.get(pool.spec) for id, pool in roster.catalog.live.items()}
+                members = {
+                    pool: drainable(view, name, needs.get(pool))
+                    for pool, view in (its_views or {"": View()}).items()
+                }
                 await turn.write(*await _requests(turn.etcd, members))
         return members
 
@@ -107,7 +118,7 @@ def foreseen(snapshot: Snapshot, removed: Container[str]) -> View:
     return replace(view, members=view.members | leaving)
 
 
-def drainable(view: View, name: str) -> Member:
+def drainable(view: View, name: str, needs: Settings | None = None) -> Member:
     """Raises ApiError if there is no such node, or the cluster could not do without it."""
     if name.endswith(FRONT_SUFFIX):
         advice = "drain its machine's gateway, or if that has none, send its `relay join` SIGTERM"
@@ -120,8 +131,9 @@ def drainable(view: View, name: str) -> Member:
     has_heir = any(
         not (each.draining or each.front_is_stopping or view.generation_of(each.peer)) for each in others
     )
-    if is_needed and not (has_heir or member.draining):
-        lack = "no other gateway serves" if member.role == "gateway" else "no spare could take its stage"
+    if is_needed and not (has_heir or member.draining or (needs and can_do_without(member, view, needs))):
+        too_few = "no spare could take its stage, nor can its ring do without it"
+        lack = "no other gateway serves" if member.role == "gateway" else too_few
         raise ApiError(409, "no_successor", f"{name} is not drained, since {lack}; join one first")
     return member
 

@@ -68,7 +68,7 @@ class AdminApi:
         front_stopper: FrontStopper,
     ) -> None:
         self._accountant, self._commands = accountant, Commands(folder, gossiper, etcd)
-        self._drains = Drains(self._commands, gossiper, etcd, folder.gateway)
+        self._drains = Drains(self._commands, gossiper, etcd, folder.gateway, pool_controller)
         self._models = Models(gossiper, pool_controller, self._commands)
         self._config = Config(gossiper, self._models, pool_controller.files, self._commands)
         self._gossiper, self._own_file, self.front_stopper = gossiper, own_file, front_stopper

@@ -77,14 +77,18 @@ class PoolController:
         is_upgrading = any(each.edition != EDITION for each in self._gossiper.answering.values())
         return self.rank < LOOKING_GATEWAYS or is_watched or is_upgrading or bool(self.files.unsound)
 
-    async def look(self) -> Sight:
-        """Raises EtcdError."""
+    async def planning(self) -> dict[str, Settings]:
+        """Of each spec whose files are here."""
         replicas = self.files.replicas
         self._planning = {id: each for id, each in self._planning.items() if id in replicas}
         for id in replicas.keys() - self._planning.keys():
             with suppress(CheckpointError, OSError):  # Then it is as if the files were not here.
                 self._planning[id] = await asyncio.to_thread(planning_of, replicas[id])
-        roster, planning = self._gossiper.roster, dict(self._planning)
+        return dict(self._planning)
+
+    async def look(self) -> Sight:
+        """Raises EtcdError."""
+        planning, roster = await self.planning(), self._gossiper.roster
         pools = roster.catalog.live
         views = dict(zip(pools, await asyncio.gather(*map(self.view, pools)), strict=True))
         holdings = {each.standing.name: each.specs.keys() for each in self._gossiper.answering.values()}

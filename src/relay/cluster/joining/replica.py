@@ -5,8 +5,10 @@ what has been fetched: a piece is there if its checksum says so. That one rule r
 and mends a damaged disk. Nothing is written before it has been checked.
 """
 
+import io
 import mmap
 import os
+import shutil
 import sys
 import threading
 import time
@@ -147,6 +149,32 @@ class Fetcher:
         self._fill([named for named in wanted if named not in self._supplied], self._replica.path, progress)
         self._supplied.update(wanted)
 
+    def supply_if_room(self, extents: Iterable[Extent], progress: Progress) -> None:
+        """Whatever finds none is left to `open`."""
+        if lacking := [each for each in extents if not self._has(each)]:
+            size_bytes = sum(each.stop - each.start for each in lacking)
+            if shutil.disk_usage(lacking[0].file).free > size_bytes:
+                with suppress(CannotWriteError):
+                    self.supply(lacking, progress)
+
+    def open(self, extent: Extent) -> io.BufferedIOBase:
+        """A range of a tensor: in its file if it has been supplied, and otherwise fetched into memory."""
+        if self._has(extent):
+            return extent.open()
+        stream = io.BytesIO()
+        with ThreadPoolExecutor(CONNECTIONS) as threads:
+            stream.writelines(threads.map(self._content, self._pieces([extent])))
+        stream.seek(0)
+        return stream
+
+    def _has(self, extent: Extent) -> bool:
+        return self._supplied.issuperset(self._pieces([extent]))
+
+    def _content(self, named: Named) -> bytes:
+        name, piece = named
+        content = piece.read(self._replica.path(name))
+        return content if piece.matches(content) else self._download(name, piece)
+
     def release(self, extents: Sequence[Extent]) -> None:
         """Give their room on disk back, where the file system can. `supply` would fetch them again."""
         self._supplied.difference_update(pieces := self._pieces(extents))
@@ -234,9 +262,13 @@ def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoi
     replica = Replica.load(path)
     checkpoint = replica.open()
     if credentials and not replica.is_whole:
-        fetcher = Fetcher(replica, ControlServers(credentials), credentials.gateways)
-        checkpoint.supply = lambda extents: fetcher.supply(extents, _LoggedProgress())
-        checkpoint.release = fetcher.release
+        # One of its own for prefetching, which must not hold up a load, nor mislead it as to what is there.
+        fetcher, ahead = (
+            Fetcher(replica, ControlServers(credentials), credentials.gateways) for _ in range(2)
+        )
+        checkpoint.supply = lambda extents: fetcher.supply_if_room(extents, _LoggedProgress())
+        checkpoint.open_extent, checkpoint.release = fetcher.open, fetcher.release
+        checkpoint.prefetch = lambda extents: ahead.supply_if_room(extents, lambda *_: None)
     return checkpoint
 
 

@@ -284,12 +284,12 @@ class Steps:
         sight = self._sight
         if not (needs := sight.planning.get(pool.spec)):
             return None
-        if sight.sound_rings(id):
+        rings = sight.sound_rings(id)
+        if any(len(plan.stages) >= needs.stages for plan in rings):
             return self._assign(enlarge(id, pool, sight), id) if needs.rings or needs.standby else None
         own, moving = self._workers_of(id, "unmoved")
-        most_loss = (
-            Loss.CHANGE if self._has_lasted("ringless", id, id in sight.catalog.current) else Loss.RING
-        )
+        is_ringless = not rings and id in sight.catalog.current
+        most_loss = Loss.CHANGE if self._has_lasted("ringless", id, is_ringless) else Loss.RING
         return None if moving else self._assign(staff(id, pool, own, sight, most_loss).recruits, id)
 
     def _retire(self, id: str, pool: Pool) -> Step:

@@ -8,7 +8,7 @@ from itertools import count
 
 from msgspec.structs import replace
 
-from relay.cluster.plan import Member, Plan, View, twin_of
+from relay.cluster.plan import Member, Peer, Plan, View, twin_of
 from relay.control.planner.geography import Geography, geography_of
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.settings import Settings
@@ -58,6 +58,15 @@ class Decision:
         """The unassigned workers that are heard, and have not lately been blamed."""
         return [member for member in self.unassigned() if self.liveness.is_trusted(member.peer)]
 
+    def promised(self, but_for: int | None = None) -> set[Peer]:
+        """The workers that are being made ready for a stage, in any ring but that one."""
+        plans = [plan for plan in self.plans.values() if plan.ring != but_for]
+        successors = {spec.successor for plan in plans for spec in plan.stages if spec.successor}
+        return successors | {spec.worker for plan in plans for spec in plan.next_stages}
+
+    def is_short(self, plan: Plan) -> bool:
+        return len(plan.stages) < self.settings.stages
+
     def put(self, plan: Plan) -> None:
         """Set a ring's plan. Versions are given later."""
         if plan == self.plans.get(plan.ring):
@@ -71,7 +80,7 @@ class Decision:
         self._changed.add(plan.ring)
 
     def dissolve(self, ring: int) -> None:
-        self.put(replace(self.plans[ring], stages=(), draining=False))
+        self.put(replace(self.plans[ring], stages=(), draining=False, next=None, former=()))
 
     def changes(self) -> list[Plan]:
         """The plans that have changed, numbered.

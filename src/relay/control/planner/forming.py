@@ -4,11 +4,12 @@ import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from functools import partial
+from operator import attrgetter
 from statistics import harmonic_mean
 
 from msgspec import structs
 
-from relay.cluster.plan import Member, Plan, View
+from relay.cluster.plan import Member, Peer, Plan, View
 from relay.control.planner.decision import Decision, eligible_workers
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import (
@@ -42,7 +43,7 @@ def form_ring(decision: Decision, *, is_one_moving: bool) -> bool:
     wait_s = math.inf if is_one_moving else _wait_s(decision, chosen)  # A move changes which are free.
     if present_s[-1] < wait_s and present_s[len(chosen) - 1] < MAX_WAIT_S:
         return False
-    workers, settings = _fitting(decision, chosen, available), decision.settings
+    workers, settings = _fitting(chosen, available, decision.settings), decision.settings
     if workers is None:
         return False
     drafting = _drafting_machine(decision, workers)
@@ -57,26 +58,46 @@ def form_ring(decision: Decision, *, is_one_moving: bool) -> bool:
 def split_again(
     decision: Decision, ring: int, survivors: Sequence[Member], others: Sequence[Member]
 ) -> Plan | None:
-    """A ring of these workers, if they can hold the model. Survivors keep their order, and so most layers."""
-    stages, old = decision.settings.stages, decision.plans[ring].stages
-    if len(survivors) + len(others) < stages:
+    """A ring of as many of these workers as were asked for, or else of fewer, if they can hold the model."""
+    old, settings = decision.plans[ring], decision.settings
+    former = old.former or tuple(spec.worker for spec in old.stages)
+    preferred = _in_former_places(former, [*survivors, *sorted(others, key=offered_bytes, reverse=True)])
+    if not (workers := most_that_fit(preferred[: settings.stages], [*survivors, *others], settings)):
         return None
-    kept, newcomers = {each.peer: each for each in survivors}, sorted(others, key=offered_bytes)
-    places = [kept.get(spec.worker) or (newcomers.pop() if newcomers else None) for spec in old]
-    workers = _fitting(decision, list(filter(None, places))[:stages], [*survivors, *others])
-    if not workers:
-        return None
-    ranges = split(workers, decision.settings)
-    return _with_named_homes(decision, _plan(ring, workers, ranges, decision.settings))
+    plan = _plan(ring, workers, split(workers, settings), settings)
+    if decision.is_short(plan):
+        return structs.replace(plan, former=former)
+    return _with_named_homes(decision, plan)
+
+
+def _in_former_places(former: Sequence[Peer], workers: Sequence[Member]) -> list[Member]:
+    """Each keeps its place, and so most of its layers and pages. A newcomer takes one in its own city."""
+    places, left = dict[int, Member](), list(workers)
+    for likeness in (attrgetter("name"), attrgetter("site"), lambda _: None):
+        for at, peer in enumerate(former):
+            alike = (each for each in left if likeness(each.peer) == likeness(peer))
+            if at not in places and (worker := next(alike, None)):
+                left.remove(places.setdefault(at, worker))
+    return [*(places[at] for at in sorted(places)), *left]
+
+
+def most_that_fit(
+    preferred: Sequence[Member], available: Sequence[Member], settings: Settings
+) -> list[Member] | None:
+    """A machine that is too small for any stage is left out."""
+    workers = list(preferred)
+    while workers and not (found := _fitting(workers, available, settings)):
+        workers.remove(min(workers, key=offered_bytes))
+    return found if workers else None
 
 
 def _fitting(
-    decision: Decision, preferred: Sequence[Member], available: Sequence[Member]
+    preferred: Sequence[Member], available: Sequence[Member], settings: Settings
 ) -> list[Member] | None:
     """The preferred workers, with the smallest changed for larger ones until the model fits."""
     workers = list(preferred)
     others = sorted((each for each in available if each not in workers), key=offered_bytes)
-    while not (found := fitting_order(workers, decision.settings)):
+    while not (found := fitting_order(workers, settings)):
         smallest = min(workers, key=offered_bytes)
         if not others or offered_bytes(others[-1]) <= offered_bytes(smallest):
             return None
@@ -135,9 +156,8 @@ def _sites(workers: Iterable[Member]) -> Counter[str]:
 
 def _available(decision: Decision) -> list[Member]:
     """The workers that a new ring may take, largest first."""
-    settings = decision.settings
-    successors = {spec.successor for plan in decision.plans.values() for spec in plan.stages}
-    workers = (each for each in decision.spares() if each.peer not in successors)
+    settings, promised = decision.settings, decision.promised()
+    workers = (each for each in decision.spares() if each.peer not in promised)
     return sorted(workers, key=lambda each: -affordable_pages(each, range(settings.layers), settings))
 
 

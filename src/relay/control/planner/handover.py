@@ -146,7 +146,8 @@ def _is_due(decision: Decision, plan: Plan, spec: StageSpec, heir: Member) -> bo
     is_synced = backup.partner == heir.peer.incarnation and backup.is_synced and has_its_streams_back
     if (own := liveness.member(spec.worker)) and own.draining:
         is_down = seen.policy(plan).left_by == "recover"
-        if own.can_stay and _might_fail_a_stream(decision, heir, plan, spec):
+        pages = affordable_pages(heir, spec.layers, decision.settings)
+        if own.can_stay and might_fail_a_stream(decision, plan, pages, liveness.draining_for_s(spec.worker)):
             return is_down
         return is_synced or is_down or liveness.draining_for_s(spec.worker) >= timing.drain_s
     if _is_room_wanted(decision) and _limits_context(decision, plan, spec):
@@ -241,11 +242,10 @@ def _limits_context(decision: Decision, plan: Plan, spec: StageSpec) -> bool:
     return _own_pages(decision, plan, spec) <= plan.capacity_pages < _whole_context_pages(decision)
 
 
-def _might_fail_a_stream(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
-    """Nobody can tell until gateways have heard of the drain, and put their paused streams back."""
-    liveness, pages = decision.liveness, affordable_pages(spare, spec.layers, decision.settings)
-    has_them_all = liveness.draining_for_s(spec.worker) >= decision.settings.timing.confirm_s
-    longest_slots = liveness.seen.longest_slots.get(plan.generation, math.inf) if has_them_all else math.inf
+def might_fail_a_stream(decision: Decision, plan: Plan, pages: int, announced_for_s: float) -> bool:
+    """Nobody can tell until gateways have heard of the change, and put their paused streams back."""
+    seen, has_them_all = decision.liveness.seen, announced_for_s >= decision.settings.timing.confirm_s
+    longest_slots = seen.longest_slots.get(plan.generation, math.inf) if has_them_all else math.inf
     return pages < min(plan.capacity_pages, longest_slots / PAGE_SLOTS)
 
 

@@ -1,4 +1,4 @@
-"""The planner's main loop, in order of urgency: repairs, then handovers, then new rings and their twins."""
+"""The planner's main loop, in order of urgency: repairs, handovers, new splits, new rings and their twins."""
 
 from collections.abc import Callable, Container
 from functools import partial
@@ -7,11 +7,13 @@ from msgspec.structs import replace
 
 from relay.cluster.plan import Plan, View
 from relay.control.plan_checks import PlanAudit
+from relay.control.planner.absences import Absences
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over, lacks_a_worker
 from relay.control.planner.liveness import Liveness
 from relay.control.planner.repair import is_broken, is_restarting, merge, repair, reshape
+from relay.control.planner.resizing import Resizer
 from relay.control.planner.rest import Rest
 from relay.control.planner.settings import Settings
 from relay.control.planner.shortening import shorten_rings
@@ -35,6 +37,7 @@ class Planner:
         self._restarting = Stopwatch[int]()
         self._draining = Stopwatch[int]()
         self._lacking = Stopwatch[int]()
+        self._absences, self._resizer = Absences(settings.timing), Resizer()
         self._rest = Rest()
 
     def decide(self, view: View, seen: Observation, now_s: float, removed: Container[str] = ()) -> list[Plan]:
@@ -44,13 +47,15 @@ class Planner:
         """
         view = self._audit.vet(view)
         self._liveness.observe(view, seen, now_s)
+        self._absences.observe(view, seen, now_s)
         if self._rest.lasts(view, seen, now_s):
             return []
         decision = Decision(view, self._liveness, self.settings)
-        self._repair(decision, now_s)
+        self._repair(decision, now_s, removed)
         _retire(decision, removed)
         is_one_moving = shorten_rings(decision)
         self._drain(decision, now_s)
+        self._resizer.resize(decision, self._wanted(decision), self._absences, now_s)
         self._form(decision, partial(form_ring, decision, is_one_moving=is_one_moving))
         if self.settings.rings is None and not self.settings.standby:
             if not is_one_moving:  # As a twin, the spares that it is to move to would be out of reach.
@@ -79,7 +84,7 @@ class Planner:
         kept = set(sorted(set(groups))[: self.settings.rings])
         return [ring for ring, group in zip(decision.rings, groups, strict=True) if group in kept]
 
-    def _repair(self, decision: Decision, now_s: float) -> None:
+    def _repair(self, decision: Decision, now_s: float, removed: Container[str]) -> None:
         broken = [decision.plans[ring] for ring in self._wanted(decision) if is_broken(decision, ring)]
         # A late machine has its stage's pages, so it is waited for, but only for so long.
         self._restarting.observe((p.generation for p in broken if is_restarting(decision, p.ring)), now_s)
@@ -100,8 +105,16 @@ class Planner:
             if plan.generation in overdue or plan.may_part or _lost_city(decision, plan)
         )
         merge(decision, [plan.ring for plan in due])
-        hopeless = self._beyond_repair.past(self.settings.timing.distrust_s)
-        reshape(decision, [plan.ring for plan in broken if plan.generation in hopeless])
+        lost = [(plan, _lost_machines(decision, plan)) for plan in broken]
+        self._absences.on_awaited({name for _, names in lost for name in names}, now_s)
+        long_broken = self._beyond_repair.past(self.settings.timing.distrust_s)
+        hopeless = (
+            plan.ring
+            for plan, names in lost
+            if plan.generation in long_broken
+            or all(name in removed or self._absences.is_overdue(name) for name in names)
+        )
+        reshape(decision, list(hopeless))
 
     def _drain(self, decision: Decision, now_s: float) -> None:
         wanted = set(self._wanted(decision))
@@ -139,6 +152,10 @@ def _retire(decision: Decision, removed: Container[str]) -> None:
         is_waiting = any(spec.worker.name in removed for spec in decision.plans[ring].stages)
         if is_waiting and is_broken(decision, ring) and len(decision.rings) > 1 and not decision.is_full:
             decision.dissolve(ring)
+
+
+def _lost_machines(decision: Decision, plan: Plan) -> list[str]:
+    return [spec.worker.name for spec in plan.stages if decision.liveness.is_lost(spec.worker)]
 
 
 def _lost_city(decision: Decision, plan: Plan) -> bool:

@@ -62,7 +62,8 @@ def merge(decision: Decision, beyond_repair: Sequence[int]) -> None:
 def reshape(decision: Decision, beyond_repair: Sequence[int]) -> None:
     """Split the layers again, among a ring's survivors, the spares and if need be the last rings' survivors.
 
-    Every stage may have to fetch other layers. So a ring whose twin serves waits instead, and stays like it.
+    If those are too few, the ring has fewer stages. Every stage may have to fetch other layers. So a ring
+    whose twin serves waits instead, and stays like it.
     """
     still = [ring for ring in beyond_repair if ring in decision.rings and is_broken(decision, ring)]
     while still and not decision.is_full:
@@ -71,12 +72,12 @@ def reshape(decision: Decision, beyond_repair: Sequence[int]) -> None:
         if twin is not None and twin in decision.rings and not is_broken(decision, twin):
             continue
         others = decision.spares()
-        while not (plan := split_again(decision, ring, _heard(decision, ring), others)):
-            if len(donors) == len(still):
-                break
+        plan = split_again(decision, ring, _heard(decision, ring), others)
+        while (not plan or decision.is_short(plan)) and len(donors) < len(still):
             donors.append(still[-1 - len(donors)])
             others += _heard(decision, donors[-1])
-        else:
+            plan = split_again(decision, ring, _heard(decision, ring), others)
+        if plan:
             for donor in donors:
                 still.remove(donor)
                 decision.dissolve(donor)

@@ -29,5 +29,7 @@ class Rest:
 
 def _is_sound(view: View, seen: Observation) -> bool:
     rings = [plan for plan in view.plans.values() if plan.stages]
-    is_moving = any(plan.draining or any(spec.successor for spec in plan.stages) for plan in rings)
+    is_moving = any(
+        plan.draining or plan.next or any(spec.successor for spec in plan.stages) for plan in rings
+    )
     return bool(rings) and all(map(seen.is_answering, rings)) and not is_moving

@@ -20,7 +20,7 @@ def shorten_rings(decision: Decision) -> bool:
     """Returns whether a ring is moving, or will once some machines have been there for a while."""
     if decision.settings.sites:
         return False
-    plans = (decision.plans[ring] for ring in decision.rings)
+    plans = (decision.plans[ring] for ring in decision.rings if not decision.is_short(decision.plans[ring]))
     spread = [p for p in plans if len({*_tour(p), *_homes(p)}) > 1 and not lacks_a_worker(decision, p)]
     able = {plan.ring: _able_spares(decision, plan) for plan in spread}
     moving = [plan for plan in spread if _goes_home(decision, plan, _by_site(able[plan.ring]))]

@@ -22,6 +22,7 @@ def introduce_spares(decision: Decision) -> None:
     plans = [decision.plans[ring] for ring in decision.rings]
     stages = [(plan, spec) for plan in plans for spec in plan.stages if spec.twin is None]
     successors = {spec.successor for plan in plans for spec in plan.stages if spec.successor != spec.spare}
+    successors |= {spec.worker for plan in plans for spec in plan.next_stages}
     by_site: dict[str, list[Member]] = defaultdict(list)
     for member in decision.unassigned():
         by_site[member.peer.site] += [] if member.peer in successors else [member]

@@ -31,8 +31,9 @@ MOST_PAIRED_RINGS = 3
 
 def form_twins(decision: Decision, rings: list[int]) -> None:
     for ring in rings:
-        if twin_of(ring) not in decision.rings and not decision.is_full:
-            _form_twin(decision, decision.plans[ring])
+        plan = decision.plans[ring]
+        if twin_of(ring) not in decision.rings and not (decision.is_full or decision.is_short(plan)):
+            _form_twin(decision, plan)
 
 
 def twin_with_spares(decision: Decision) -> None:
@@ -52,7 +53,7 @@ def twin_with_spares(decision: Decision) -> None:
 def _may_pair(decision: Decision, plan: Plan) -> bool:
     """Whether it is at rest, and the ring that would be its twin, if there is one, could stand in for it."""
     is_at_rest = all(spec.worker.site == spec.home and not spec.successor for spec in plan.stages)
-    if not (is_at_rest and decision.liveness.seen.is_answering(plan)):
+    if decision.is_short(plan) or plan.next or not (is_at_rest and decision.liveness.seen.is_answering(plan)):
         return False
     if twin_of(plan.ring) not in decision.rings:
         return True
