@@ -43,6 +43,7 @@ class Cluster:
     token: str
     refusals: list[str]  # What a request and `/health` were told before the second machine joined.
     second: Machine
+    held: bytes  # Its file of weights, as the ring began to serve. Later it fetches its neighbour's too.
 
 
 @pytest.fixture(scope="module")
@@ -64,7 +65,8 @@ def joined(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
         ]
         second = machines.join("second", token := printed.split()[-1])
         machines.wait_until(first.is_serving)
-        yield Cluster(machines, model, first, token, refusals, second)
+        (weights,) = second.folder.files.rglob("model.safetensors")
+        yield Cluster(machines, model, first, token, refusals, second, weights.read_bytes())
 
 
 def last_stage(cluster: Cluster) -> str | None:
@@ -84,10 +86,8 @@ def test_two_commands_make_a_cluster_that_streams_the_references_tokens(joined: 
         assert Reading(http, max_tokens=40).until().tokens == reference(40)
 
 
-def test_a_joiner_holds_its_own_layers_and_no_others(joined: Cluster) -> None:
-    replica = joined.second.folder.replicas()[-1]
-    original, copy = open_checkpoint(), open_checkpoint(replica.path(replica.spec.model))
-    weights, held = (TOY / "model.safetensors").read_bytes(), (copy.path / "model.safetensors").read_bytes()
+def test_a_joiner_starts_with_its_own_layers_and_no_others(joined: Cluster) -> None:
+    original, weights, held = open_checkpoint(), (TOY / "model.safetensors").read_bytes(), joined.held
     layers = joined.first.nodes()[joined.second.name].layers
     assert layers
 

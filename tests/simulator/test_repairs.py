@@ -81,7 +81,7 @@ def reconnect(sim):
 
 @pytest.mark.parametrize("come_back", [restart, reconnect])
 def test_a_gateway_that_comes_back_to_a_dead_ring_never_calls_it_healthy(come_back):
-    sim = cluster(40e-6, spares=0)
+    sim = cluster(40e-6, spares=0, holds_any_layers=False)
     sim.run_for(2)
     come_back(sim)
 

@@ -15,6 +15,7 @@ from tools.simulator.random_run import (
     FIRST_SCARCE_SEED,
     FIRST_SEED_WITH_DEAD_ENDS,
     FIRST_SEED_WITH_FRONTS,
+    SHRINKING_SEEDS,
 )
 from tools.simulator.seeds import try_seed
 
@@ -74,6 +75,11 @@ def test_random_faults_among_fronts_too_break_no_promise(seed):
 
 @pytest.mark.parametrize("seed", range(FIRST_SEED_WITH_DEAD_ENDS, FIRST_SEED_WITH_DEAD_ENDS + 20))
 def test_random_faults_move_no_dead_end(seed):
+    assert not isinstance(outcome := try_seed(seed), str), outcome
+
+
+@pytest.mark.parametrize("seed", SHRINKING_SEEDS[:12])
+def test_random_faults_on_rings_that_shrink_and_grow_break_no_promise(seed):
     assert not isinstance(outcome := try_seed(seed), str), outcome
 
 

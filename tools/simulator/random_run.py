@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from relay.control.planner.absences import LONGEST_PROBATION_S
 from relay.placement.terms import Reason
 from relay.ring.messages import RingStatus
 from relay.speculation.config import SpeculationConfig
@@ -21,6 +22,7 @@ from tools.simulator.client import NO_ROOM, Stream
 from tools.simulator.faults import CELL_FAULTS, EXTRA_FAULTS, FAULTS, heal, plan_a_move, spoil_disk
 from tools.simulator.jobs import Jobs
 from tools.simulator.models import tiny_checkpoint, toy_checkpoint
+from tools.simulator.nodes import cell_of
 from tools.simulator.oracle_drafter import Answers, OracleDrafter
 from tools.simulator.simulation import LEAST_PAGES, Simulation
 from tools.simulator.virtual_time import SimulationError
@@ -32,6 +34,8 @@ FIRST_SCARCE_SEED = 200
 FIRST_MOVING_SEED, MAX_MOVES = 20_000, 3  # From this one on, stages are also drained and moved on purpose.
 FIRST_SEED_WITH_FRONTS = 30_000  # From this one on, every second run has fronts.
 FIRST_SEED_WITH_CELLS, MAX_CELL_FAULTS = 60_000, 3  # From this one on, those have several cells.
+# In these, so many machines are first lost that the rings must shrink, and every ring must grow back.
+SHRINKING_SEEDS = range(100_000, 200_000)
 FIRST_SEED_WITH_DEAD_ENDS = 10**7  # From here on, some streams must end with `invalid_output`.
 FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
@@ -40,6 +44,7 @@ RACED_STREAMS = 4
 PROVOKING_S = 120.0
 CHEAPEST_ROW_US, DEAREST_ROW_US = 20, 1500
 FULL_SHARE, FEW_DRAFTS = 0.9, 0.01  # Of a stage's time; for each token.
+SHRINKING_S = 45.0  # Losing most machines is at first taken for an outage.
 SETTLING_S = 30.0  # After healing, the cluster has this long to stop failing streams.
 FINISHING_S = 300.0
 FREEING_S = 10.0
@@ -107,6 +112,8 @@ class RandomRun:
         for provoke in (self.provoke_rejects, self._provoke_recovery, self._provoke_race):
             provoke()
             self._check_that_no_poison_was_read()
+        if sim.seed in SHRINKING_SEEDS:
+            self._provoke_shrinking()
         self._inject_faults()
         self._say("heal")
         heal(sim)
@@ -116,6 +123,8 @@ class RandomRun:
         self._check_streams(healed_s)
         if any(gateway.placer.placements.disagreements for gateway in sim.every_gateway):
             raise SimulationError("two placements of one request gave different tokens")
+        if sim.seed in SHRINKING_SEEDS:
+            sim.run_until(self._has_all_stages, "every ring to grow back", LONGEST_PROBATION_S + SETTLING_S)
         sim.run_until(self._is_mended, "every ring to be whole", SETTLING_S)
         sim.run_until(self._pages_are_free, "every page to be free", FREEING_S)
         return self._coverage()
@@ -130,6 +139,9 @@ class RandomRun:
         sim = self.sim
         stages = [sim.workers[spec.worker.name] for plan in sim.plans.values() for spec in plan.stages]
         return sim.is_whole and not any(each.process.alive and each.engine.is_stalled for each in stages)
+
+    def _has_all_stages(self) -> bool:
+        return all(len(plan.stages) == self.sim.stages for plan in self.sim.plans.values())
 
     def _pages_are_free(self) -> bool:
         """A hung worker frees its pages by exiting, which may be only now."""
@@ -283,6 +295,29 @@ class RandomRun:
         sim.run_for(1)
         sim.crash(name)
         sim.restart(name)
+
+    def _provoke_shrinking(self) -> None:
+        """They come back at different times, so that the other faults meet a ring that is growing."""
+        sim, rng = self.sim, self._rng
+        if sim.stages == 1:
+            return
+        own = [name for name in sim.workers if not cell_of(name)]
+        lost = rng.sample(own, len(own) - rng.randint(1, sim.stages - 1))
+        for _ in range(RACED_STREAMS):
+            self._submit()
+        sim.run_for(rng.uniform(0, 1))
+        self._say(f"power off {', '.join(lost)}")
+        for name in lost:
+            sim.crash(name, power_loss=True)
+
+        def serves() -> bool:
+            gateway = sim.gateways["gateway-0"]
+            return gateway.ready and not self._has_all_stages()
+
+        sim.run_until(serves, "a shorter ring to serve", SHRINKING_S)
+        for name in lost:
+            sim.clock.after(rng.uniform(0, FAULTY_S), partial(sim.restart, name))
+        sim.run_for(rng.uniform(0, 2 * FAULTY_S))
 
     def _inject_faults(self) -> None:
         """A run draws from only some kinds of fault, so that each kind also gets to come thick and fast."""

@@ -45,6 +45,7 @@ from tools.simulator.virtual_time import Clock, SimulationError, raise_failure
 
 PAGE_BYTES, LEAST_PAGES = 2**18, 12  # As the planner is told. Weights take no memory.
 FOOTPRINT = Footprint(stage_slot_bytes=PAGE_BYTES // PAGE_SLOTS)
+LAYER_BYTES = 2**40  # Where they do: more than any KV cache.
 PATIENCE_S = 600.0
 RESTART_S = 3.0  # For a supervisor to start a node again.
 
@@ -77,6 +78,8 @@ class Simulation:
     capacity_pages: int = 2048
     pages_of: Callable[[str], int] = lambda _name: 2**20  # The KV cache that each machine has memory for...
     slowness_of: Callable[[str], float] = lambda _name: 1  # ...and its costs, over the profile's.
+    # Otherwise a machine has memory for only its own stage's layers, so that no ring can do without it.
+    holds_any_layers: bool = True
     disk_bytes: int = 2**30
     stall_s: float = ServingOptions.stall_s
     max_queue_s: float = ServingOptions.max_queue_s
@@ -240,7 +243,7 @@ class Simulation:
             me,
             Cell(cell := cell_of(name), lambda: [each for each in self.gateways if cell_of(each) == cell]),
             self.checkpoint.config,
-            FOOTPRINT,
+            self._footprint,
             runner,
             self.suspect_after_s,
             self.disks[name],
@@ -258,7 +261,7 @@ class Simulation:
             rings=self.rings,
             standby=self.standby,
             sites=self.profile.sites if self.names_sites else (),
-            footprint=FOOTPRINT,
+            footprint=self._footprint,
             least_pages=LEAST_PAGES,
             timing=Timing(self.suspect_after_s, self.stall_s, self.max_queue_s, self.min_stream_speed),
             capacity_pages=self.capacity_pages,
@@ -296,9 +299,14 @@ class Simulation:
         slowness = self.slowness_of(name)
         cost = Cost(slowness * self.profile.layer_step_ms / 1e3, slowness * self.profile.layer_row_us / 1e6)
         peer = Peer(name, self.rng.getrandbits(63), site, address=name)
-        return Member(
-            peer, role, 0, FINGERPRINT, layer_cost=cost, memory_bytes=self.pages_of(name) * PAGE_BYTES
-        )
+        own_layers = self._footprint.layer_bytes[:: self.stages]
+        memory_bytes = self.pages_of(name) * PAGE_BYTES + sum(own_layers)
+        return Member(peer, role, 0, FINGERPRINT, layer_cost=cost, memory_bytes=memory_bytes)
+
+    @property
+    def _footprint(self) -> Footprint:
+        layers = 0 if self.holds_any_layers else self.checkpoint.config.layers
+        return FOOTPRINT._replace(layer_bytes=(LAYER_BYTES,) * layers)
 
     def _pick_gateway(self) -> Gateway | Front | None:
         fronts = (each for each in self.fronts.values() if each.has_a_coordinator.is_set())
