@@ -264,7 +264,9 @@ def test_etcd_hears_nothing_of_requests():
 
 
 def test_a_stream_that_finds_no_room_after_a_failover_waits_its_turn_and_goes_first():
-    sim = Simulation(rings=2, spares=0, capacity_pages=20, stall_s=4)  # Room for one stream a ring.
+    sim = Simulation(
+        rings=2, spares=0, capacity_pages=20, stall_s=4, holds_any_layers=False
+    )  # A stream each.
     streams = [sim.submit([*PROMPT] * 3, max_tokens=120) for _ in range(2)]
     sim.run_until(lambda: all(stream.tokens for stream in streams))
     behind = {sim.stage(2), sim.stage(3)}

@@ -139,7 +139,9 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     watching = partial(watch.run, worker.engine.change_drafter)
     measuring = partial(_watch_disk, settings.kv_cache.parent, worker.membership)
     try:
-        await worker.run(watching, credentials.keep_fresh, pulsing, _keep_weights, following, reporting, measuring)
+        await worker.run(
+            watching, credentials.keep_fresh, pulsing, _keep_weights, following, reporting, measuring
+        )
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
