@@ -13,7 +13,8 @@ from relay.model.stored import FLOAT_KINDS, INT8
 
 TYPICAL_CONTEXT = 300  # A longer one makes layers dearer, and the ends of a ring then matter less.
 CACHED_BYTE = 8  # Each row reads its own KV cache from memory, whereas a step's rows share the weights.
-_WEIGHT_WORK = {**dict.fromkeys(FLOAT_KINDS, 4.0), INT8: 0.6}  # Any other type's is one.
+INT8_WEIGHT = 0.6
+_WEIGHT_WORK = {**dict.fromkeys(FLOAT_KINDS, 4.0), INT8: INT8_WEIGHT}  # Any other type's is one.
 DRAWN_LOGIT = 64  # Its noise, and the passes over it.
 # Below this a step's time goes on overheads and not on weights.
 MIN_WEIGHED_LAYER_WEIGHTS = 10**6

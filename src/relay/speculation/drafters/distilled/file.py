@@ -18,13 +18,13 @@ from safetensors import SafetensorError, safe_open
 from safetensors.numpy import save
 
 from relay.backend.drafter_slots import HEAD_WIDTH, QUERIES_A_HEAD, attention_heads
-from relay.backend.work import CACHED_BYTE, DRAWN_LOGIT, is_tiny, layer_work
+from relay.backend.work import CACHED_BYTE, DRAWN_LOGIT, INT8_WEIGHT, is_tiny, layer_work
 from relay.model.checkpoint import Checkpoint, CheckpointError, Config
 from relay.system.durable import replacing
 
 FILE_NAME = "drafter.safetensors"
 WEIGHT_LIMIT = 0.15  # Of the model's weights, tables included.
-READOUT_TOKENS = 16_384
+READOUT_TOKENS = 8192  # Twice as many hit no more: a rare token that can be foreseen is a hint.
 
 # Attention looks back over a sliding window. Half of a head's key comes from the row, and half from its
 # parent.
@@ -100,14 +100,14 @@ class Shape(Struct, frozen=True):
     def draft_work(self, config: Config) -> float:
         """In the units of `backend.work`: its weights, its attention, and its readout."""
         attended_bytes = len(self.mlps) * attention_heads(config) * WINDOW * 4 * HEAD_WIDTH
-        readout = self.readout_tokens * (config.width + DRAWN_LOGIT)
-        return self.run_weights(config)[1] + attended_bytes * CACHED_BYTE + readout
+        readout = self.readout_tokens * (config.width * INT8_WEIGHT + DRAWN_LOGIT)
+        return self.run_weights(config)[1] * INT8_WEIGHT + attended_bytes * CACHED_BYTE + readout
 
 
 def roomy_shape(config: Config, first_layers: int) -> Shape:
     """For any model that is large enough to keep it within `WEIGHT_LIMIT`."""
     readout = min(config.vocabulary, READOUT_TOKENS)
-    return Shape(first_layers, (min(2 * config.width, 1536),) * 2, readout, min(readout, 8192), 64, 512)
+    return Shape(first_layers, (min(2 * config.width, 1536),), readout, readout, 64, 512)
 
 
 class Shares(NamedTuple):
@@ -144,7 +144,7 @@ class DrafterFile:
         note, draft = shape.run_weights(config)
         if is_tiny(config):
             return Shares(note / config.layer_weights, draft / config.layer_weights)
-        return Shares(note / layer_work(model), shape.draft_work(config) / layer_work(model))
+        return Shares(note * INT8_WEIGHT / layer_work(model), shape.draft_work(config) / layer_work(model))
 
     def save(self, path: Path) -> None:
         """Atomically, since a running worker may be watching the path."""

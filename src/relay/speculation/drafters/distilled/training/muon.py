@@ -1,4 +1,4 @@
-"""Muon, as `torch.optim.Muon` has it, but in whichever precision this processor is quick at.
+"""Muon, as `torch.optim.Muon` has it, but by blocks, and in whichever precision is quick here.
 
 PyTorch's own always multiplies in bfloat16. Without instructions for that, a step of a real model's drafter
 takes many seconds, and twenty minutes teach it almost nothing (journal/distilling.md).
@@ -12,6 +12,9 @@ from torch import Tensor
 from relay.speculation.drafters.distilled.training.loss import training_dtype
 
 NEWTON_SCHULZ, ITERATIONS = (3.4445, -4.7750, 2.0315), 5
+# A wide matrix is orthogonalised this many rows at a time. That learned more in a step, and the step's cost
+# grows with the weights and not with their power of 1.5 (journal/self-chat.md).
+BLOCK_ROWS = 128
 ADAM_RMS = 0.2  # Updates are scaled to about the size of Adam's.
 
 
@@ -31,9 +34,13 @@ class Muon:
 
 
 def _orthogonalised(x: Tensor) -> Tensor:
-    """About the nearest matrix whose singular values are all one."""
     if len(x) > x.shape[1]:
         return _orthogonalised(x.T).T
+    return torch.cat([_nearest_orthogonal(block) for block in x.chunk(-(-len(x) // BLOCK_ROWS))])
+
+
+def _nearest_orthogonal(x: Tensor) -> Tensor:
+    """About the nearest matrix whose singular values are all one."""
     (a, b, c), x = NEWTON_SCHULZ, x / x.norm().clamp(min=1e-7)
     for _ in range(ITERATIONS):
         gram = x @ x.T

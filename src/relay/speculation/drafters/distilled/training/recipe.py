@@ -29,7 +29,7 @@ from relay.speculation.drafters.distilled.training.split import TINY_MODEL_BYTES
 from relay.speculation.drafters.distilled.training.syllabus import LONGEST_SAMPLE, Syllabus
 from relay.speculation.drafters.distilled.training.training import TrainingSpec, train
 
-COLLECTING_SHARE, EVALUATING_SHARE = 0.55, 0.02  # Of the time, at most. Training takes the rest.
+COLLECTING_SHARE, EVALUATING_SHARE = 0.65, 0.02  # Of the time, at most. Training takes the rest.
 ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
 SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.
@@ -58,7 +58,7 @@ class Distillation:
 
 
 def choose_shape(config: Config, first_layers: int) -> Shape:
-    """Two blocks if the limit allows. If not, one, and a table of the weights left."""
+    """If the limit does not allow the usual one, a narrower one, with a table of the weights left."""
     if config.context < 2 * ROWS:
         raise UserError(f"distilling needs a context of {2 * ROWS} tokens or more")
     roomy, limit = roomy_shape(config, first_layers), WEIGHT_LIMIT * config.weights

@@ -25,12 +25,12 @@ from relay.speculation.drafters.distilled.training.orphans import deaf_to_ctrl_c
 
 MATRIX_RATE, VECTOR_RATE, TABLE_RATE = 0.006, 0.002, 0.02  # For a width of `RATE_WIDTH`.
 RATE_WIDTH = 128
-MOMENTUM, DECAY = 0.95, 0.02  # Muon's.
+MOMENTUM, DECAY = 0.9, 0.02  # Muon's.
 COOLING_SHARE = 0.9  # Of the time, over which the rates fall.
-WARM_UP_STEPS, LAST_RATE_SHARE = 50, 0.005
+WARM_UP_STEPS, LAST_RATE_SHARE = 20, 0.005
 NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into many.
 FROZEN = ("input_scale", "final_scale")  # These are measured.
-WEIGHTS_AN_EXAMPLE = 3_000_000  # A worker takes more examples at a time when handing in costs more.
+WEIGHTS_AN_EXAMPLE = 6_000_000  # A worker takes more examples at a time when handing in costs more.
 CORES_A_THREAD = 8  # The optimizer gets one thread for this many cores.
 POLL_S = 1.0
 BLEND = 0.005  # Of each new agreement, into the running mean.
@@ -156,12 +156,14 @@ class _Optimizer:
         self._adam = torch.optim.Adam(
             [{"params": group} for group in groups[1:]], betas=(0.9, 0.99), fused=True
         )
-        self._matrix_rate = MATRIX_RATE * (RATE_WIDTH / spec.config.width) ** 0.5
+        self._narrowness = (RATE_WIDTH / spec.config.width) ** 0.5
 
     def step(self, done: float) -> None:
         self._steps += 1
         share = min(1, self._steps / WARM_UP_STEPS, LAST_RATE_SHARE + max(1 - done, 0) / COOLING_SHARE)
-        for group, rate in zip(self._adam.param_groups, (VECTOR_RATE, TABLE_RATE), strict=True):
+        for group, rate in zip(
+            self._adam.param_groups, (VECTOR_RATE, TABLE_RATE * self._narrowness), strict=True
+        ):
             group["lr"] = rate * share
-        self._muon.step(self._matrix_rate * share)
+        self._muon.step(MATRIX_RATE * self._narrowness * share)
         self._adam.step()
