@@ -151,14 +151,15 @@ def test_a_head_that_drafts_tokens_outside_the_vocabulary_is_passed_over(tmp_pat
     assert drafter.description.startswith("retrieval") and "tokens that model lacks" in drafter.description
 
 
-def test_a_rare_token_can_be_drafted_once_it_has_been_seen_and_until_many_others_have():
+@pytest.mark.parametrize("width", [16, 96], ids=["floats", "int8"])
+def test_a_rare_token_can_be_drafted_once_it_has_been_seen_and_until_many_others_have(width):
     vocabulary, rare = COMMON_TOKENS + 3 * RECENT_TOKENS, COMMON_TOKENS + RECENT_TOKENS
-    matrix = np.zeros((vocabulary, 16), np.float32)
+    matrix = np.zeros((vocabulary, width), np.float32)
     matrix[7], matrix[rare] = 1, 2
     shortlist = Shortlist("F32", matrix.view(np.uint8), vocabulary, np.arange(rare, dtype=np.int32))
 
     def best() -> int:
-        return shortlist.top_k(np.ones((1, 16), np.float32), NONE, NONE, [Draw(GREEDY, 1)], 1)[0][0, 0]
+        return shortlist.top_k(np.ones((1, width), np.float32), NONE, NONE, [Draw(GREEDY, 1)], 1)[0][0, 0]
 
     assert best() == 7
     shortlist.admit(NONE + rare)

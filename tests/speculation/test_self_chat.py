@@ -1,5 +1,7 @@
 """The texts that a drafter learns from: the model's chats with itself, worded as the front words them."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -8,7 +10,7 @@ from relay.backend.reference import decode, whole_model
 from relay.cli.distill import _template
 from relay.model.chat_templates import DEFAULT
 from relay.model.checkpoint import TOY, open_checkpoint
-from relay.speculation.drafters.distilled.training.chats import Chats
+from relay.speculation.drafters.distilled.training.chats import TOOLS, Chats
 from relay.speculation.drafters.distilled.training.samples import ROWS, Kind, States, Use
 from relay.speculation.drafters.distilled.training.scripts import Script
 from relay.speculation.drafters.distilled.training.split import SplitModel
@@ -16,6 +18,7 @@ from relay.speculation.drafters.distilled.training.syllabus import Syllabus
 from tests.speculation.scripts import in_two_passages
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
+REAL_TEMPLATES = Path(__file__).parents[1] / "gateway" / "real_templates"
 TEMPLATE = (
     "{% for m in messages %}[{{ m.role }}]{{ m.content }}@{% endfor %}"
     "{% if add_generation_prompt %}[assistant]{% endif %}"
@@ -61,6 +64,18 @@ def test_a_call_is_followed_by_a_result(model):
 
     assert text.count('"parameters"') == 2
     assert '[assistant]<tool_call>\n x@[user]The tool returned: {" x@[assistant] x@' in text
+
+
+@pytest.mark.parametrize("file", sorted(REAL_TEMPLATES.glob("*.jinja")), ids=lambda file: file.stem)
+def test_real_templates_word_a_chat_with_tools(model, file):
+    model.chat_templates = {DEFAULT: file.read_text()}
+    tokenizer, rng = model.tokenizer(), np.random.default_rng(1)
+    passages = Chats(_template(model), tokenizer, [0]).passages(rng, 1.0, tool_count=1)
+
+    given = [tokenizer.decode(passages.send([5] if turn else None).given) for turn in range(8)]
+
+    assert sum(tool.partition("(")[0] in given[0] for tool in TOOLS) >= 1
+    assert all(given) and "Words" not in "".join(given)
 
 
 def test_a_model_with_no_template_continues_the_corpus_and_one_with_a_template_mostly_chats(model):

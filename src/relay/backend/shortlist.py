@@ -15,17 +15,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.footprint import COMMON_TOKENS, RECENT_TOKENS
-from relay.backend.formats import BLOCK, FORMATS, PANEL, Bytes, pack, widen
+from relay.backend.formats import BLOCK, PANEL, Bytes
 from relay.backend.interface import Draw, Floats, Ints, Tenants
 from relay.backend.kernels import gumbel
 from relay.backend.kernels.thread_pool import threads
-from relay.backend.matrix import Matrix
+from relay.backend.matrix import Matrix, panels_of
 from relay.backend.sampler import allowed_tokens, padded, replacement_scores, settings
 from relay.backend.tensors import Table
 from relay.backend.tiles.compiler import NATIVE, Processor
 from relay.model.checkpoint import Checkpoint
+from relay.model.stored import KINDS
 
-MIN_ROUNDED_BYTES = 2**20  # A list of floats this large is kept in eight bits.
+MIN_ROUNDED_WEIGHTS = 2**18  # A list this large is kept as `INT8`, which is the quickest type.
 BATCH_LOGITS = 2**21
 _UNLISTED = -100.0  # The score of a token that is not on the list, if a grammar looks for one.
 
@@ -48,10 +49,9 @@ class Shortlist:
         # Tokens below `_known` may join the list, in its last `_recent` places.
         self._known = 0 if is_fixed else min(len(rows), vocabulary)
         self._recent = -(-len(ids) * RECENT_TOKENS // (COMMON_TOKENS + RECENT_TOKENS))
-        self._stored_kind, self._rows, self._count, self._admitted = kind, rows, len(ids), 0
-        is_large = len(ids) * rows.shape[1] >= MIN_ROUNDED_BYTES and rows.shape[1] % (4 * BLOCK) == 0
-        self._kind = "Q8_0" if kind not in FORMATS and is_large else kind
-        self._matrix = Matrix.pack(self._kind, self._rounded(rows if is_fixed else rows[ids]), processor)
+        self._kind, self._rows, self._count, self._admitted = kind, rows, len(ids), 0
+        self._is_rotated = _is_worth_rounding(kind, len(ids), rows.shape[1])
+        self._matrix = Matrix.pack(kind, rows if is_fixed else rows[ids], processor, rotated=self._is_rotated)
         self._ids = np.pad(ids, (0, -len(ids) % PANEL))
         self._places = np.full(vocabulary, len(ids), np.int32)  # Past the end, unless listed for everyone.
         self._places[ids] = np.arange(len(ids))
@@ -68,9 +68,6 @@ class Shortlist:
         first = np.arange(min(len(rows), vocabulary, COMMON_TOKENS + RECENT_TOKENS), dtype=np.int32)
         ids = first if commonest is None else commonest
         return Shortlist(owner.tensors[name].kind, rows, vocabulary, ids, processor=processor)
-
-    def _rounded(self, rows: Bytes) -> Bytes:
-        return rows if self._kind == self._stored_kind else widen(self._stored_kind, rows)
 
     def lists(self, tokens: Ints, tenants: Tenants = None) -> NDArray[np.bool_]:
         return self._places_of(tokens, _numbers(tenants, len(tokens))) < self._count
@@ -89,7 +86,7 @@ class Shortlist:
         places = np.array([self._list(*pair) for pair in sorted(set(pairs))[: self._recent]])
         for panel in np.unique(places // PANEL).tolist():
             stored = self._rows[self._ids[panel * PANEL :][:PANEL]]
-            self._matrix.packed[panel] = pack(self._kind, self._rounded(stored))
+            self._matrix.packed[panel] = panels_of(self._kind, stored, rotated=self._is_rotated)
 
     def _list(self, tenant: int, token: int) -> int:
         """Returns its place."""
@@ -153,6 +150,11 @@ class Shortlist:
             logits[self._own_places.get((tenant, token), self._places[token]) :][:1] += bias
         if (allowed := allowed_tokens(draw, len(self._places))) is not None:
             logits[~allowed[self._ids[: self._count]]] = -np.inf
+
+
+def _is_worth_rounding(kind: str, tokens: int, row_bytes: int) -> bool:
+    width = row_bytes // KINDS[kind].size_bytes * KINDS[kind].weights
+    return tokens * width >= MIN_ROUNDED_WEIGHTS and width % BLOCK == 0
 
 
 def _numbers(tenants: Tenants, rows: int) -> NDArray[np.int64]:

@@ -13,7 +13,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from relay import options
 from relay.cli.common.client_options import ApiKey, tidied
 from relay.cli.status import fetch_status
 from relay.errors import UserError
@@ -30,7 +29,9 @@ LINE_EVERY_S = 30.0  # Where there is no terminal to draw a bar on.
 
 
 def distill(
-    model: options.Model = None,
+    model: Annotated[
+        str | None, typer.Option(help="A Hugging Face folder, GGUF file or Hub id.", show_default="the toy")
+    ] = None,
     minutes: Annotated[float, typer.Option(min=0.01, help="About how long to take.")] = 20,
     stages: Annotated[int, typer.Option(min=2, help="How many stages the model will be split into.")] = 4,
     corpus: Annotated[
@@ -55,28 +56,33 @@ def distill(
 
     The model runs split into stages, so no process holds all of it. Its samples take gigabytes in TMPDIR.
     """
-    if model is None and out is None:
+    if model in (None, "toy") and out is None:
         raise UserError("give --model; or --out, to fit a drafter to the toy without replacing its own")
     if importlib.util.find_spec("torch") is None:
         raise UserError(f"distilling needs PyTorch: {sys.executable} -m pip install torch")
     end_s = time.monotonic() + 60 * minutes
 
+    from relay.agent.host.preflight import find_model
     from relay.backend.cores import cores as all_cores
     from relay.backend.layers import set_threads
-    from relay.model.checkpoint import open_checkpoint
+    from relay.model.checkpoint import TOY
+    from relay.model.relatives import published_sibling
     from relay.speculation.drafters.distilled.file import default_path
     from relay.speculation.drafters.distilled.training import recipe
     from relay.speculation.drafters.distilled.training.cluster import ClusterTeacher
     from relay.speculation.drafters.distilled.training.corpus import read_corpus
     from relay.speculation.drafters.distilled.training.syllabus import Syllabus
+    from relay.system.terminal import Terminal
     from relay.worker.warm import warm
 
-    checkpoint, cores = open_checkpoint(model), cores or all_cores()
+    (checkpoint, hub_id), cores = find_model(model or "toy", Terminal()), cores or all_cores()
     config, out, url = checkpoint.config, out or default_path(checkpoint), url and tidied(url)
     _check_writable(out)
     name, split = _served_at(url, api_key, checkpoint) if url else ("", _default_split(checkpoint, stages))
     shape = recipe.choose_shape(config, first_layers=len(split[0]))
-    template = _template(checkpoint) if model else None  # The toy was never trained on conversations.
+    template = (
+        None if checkpoint.path == TOY else _template(checkpoint)
+    )  # The toy was never trained on conversations.
     syllabus = Syllabus(checkpoint, read_corpus(corpus or []), template, is_own_corpus=bool(corpus))
     warm()  # Or each process would compile the kernels for itself.
     set_threads(cores)
@@ -92,6 +98,10 @@ def distill(
     out, weights = _save(outcome, out), shape.weights(config)
     typer.echo(f"{out}: {weights:,} weights, {weights / config.weights:.1%} of the model's.")
     _tell_hit_rates(outcome)
+    if sibling := published_sibling(hub_id or checkpoint.name):
+        typer.echo(
+            f"A sibling costs more, but may hit more. To prefer it: --draft-model {sibling.repository}"
+        )
 
 
 def _tell_hit_rates(outcome: "Outcome") -> None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from relay.backend.formats import BLOCK, to_q8_0
+from relay.backend.formats import BLOCK
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import brief, kernel
 from relay.backend.kernels.products import Matrices, multiply_plain
@@ -16,7 +16,7 @@ from relay.backend.kernels.rowwise import rms_norm
 from relay.backend.matrix import Matrix
 from relay.speculation.drafters.distilled.file import EPSILON, DrafterFile
 
-ROUNDED_WEIGHTS = 2**17  # A matrix of this many is kept in eight bits, and is then twice as quick.
+ROUNDED_WEIGHTS = 2**17  # A matrix of this many is kept as `INT8`, and is then several times as quick.
 
 # The matrices' numbers. The blocks' come last, each block's counted from its own first.
 NOTE, WIDEN, KNOBS, BLOCKS = range(4)
@@ -48,9 +48,8 @@ def load_bank(file: DrafterFile) -> tuple[Bank, list[Matrix]]:
 
 
 def _pack(weights: Floats) -> Matrix:
-    if weights.size >= ROUNDED_WEIGHTS and weights.shape[1] % BLOCK == 0:
-        return Matrix.pack("Q8_0", to_q8_0(weights))
-    return Matrix.pack("F32", weights.view(np.uint8))
+    is_rounded = weights.size >= ROUNDED_WEIGHTS and weights.shape[1] % BLOCK == 0
+    return Matrix.pack("F32", weights.view(np.uint8), rotated=is_rounded)
 
 
 @kernel

@@ -12,6 +12,7 @@ import numpy as np
 from tokenizers import Tokenizer
 
 from relay.backend.interface import Sampling
+from relay.grammar.calls.formats import THINK
 from relay.speculation.drafters.distilled.training.samples import ROWS, Use, random_sampling
 from relay.speculation.drafters.distilled.training.scripts import Passage, Passages
 
@@ -56,7 +57,6 @@ class Template(NamedTuple):
 class Chats:
     def __init__(self, template: Template, tokenizer: Tokenizer, ends: Sequence[int]) -> None:
         self._template, self._tokenizer, self._ends = template, tokenizer, frozenset(ends)
-        self._question_ends = self._ends | set(self._encode("?")[-1:])
 
     def passages(
         self, rng: np.random.Generator, temperature: float, request: str = "", tool_count: int = 0
@@ -67,22 +67,26 @@ class Chats:
         written, use, role = list[int](), Use.JUDGED, "user"
         while True:
             if not request:
-                written = yield self._turn(rng, role, written, before)
-            is_forced = bool(tools) and role == "user" and rng.random() < FORCED_CALL_SHARE
+                written = yield self._turn(rng, role, written, before, after)
+            may_call = bool(tools) and role == "user" and not after.rstrip().endswith(THINK)
+            is_forced = may_call and rng.random() < FORCED_CALL_SHARE
             given = (before + request if request else "") + after + self._template.call_opening * is_forced
             sampling = random_sampling(rng, temperature)
             written = yield Passage(self._following(written, given), sampling, use, ROWS, self._ends)
             request, use, role = "", Use.STUDIED, "tool" if is_forced else "user"
             before, after = self._around(role, tools)
 
-    def _turn(self, rng: np.random.Generator, role: str, written: list[int], before: str) -> Passage:
+    def _turn(
+        self, rng: np.random.Generator, role: str, written: list[int], before: str, after: str
+    ) -> Passage:
         sampling = Sampling(int(rng.integers(2**63)), QUESTION_TEMPERATURE)
         if role == "tool":
             return Passage(
                 self._following(written, before + '{"'), sampling, Use.NONE, RESULT_TOKENS, self._ends
             )
         given = self._following(written, before + rng.choice(OPENINGS))
-        return Passage(given, sampling, Use.NONE, QUESTION_TOKENS, self._question_ends)
+        stops = self._ends.union(self._encode("?")[-1:], self._encode(after)[:1])
+        return Passage(given, sampling, Use.NONE, QUESTION_TOKENS, stops)
 
     def _around(self, role: str, tools: list[Json], *, is_first: bool = False) -> tuple[str, str]:
         """What the template writes before a message, from the end of the last answer, and after it."""

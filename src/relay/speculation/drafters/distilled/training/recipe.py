@@ -36,7 +36,7 @@ SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Ma
 # Of the split model, side by side; and the most that one's KV cache holds.
 MAX_COPIES, BATCH_SLOTS = (16, 2**16)
 FULL_BATCH = 32  # Samples. With fewer, a step's time goes on reading the weights.
-SLOW_CORE_RATE = 25e9  # Multiply-adds a second. It sizes the first batch, before any has been timed.
+SLOW_CORE_RATE = 50e9  # Multiply-adds a second. It sizes the first batch, before any has been timed.
 PROCESS_BYTES = 250 * 2**20  # Besides weights and KV cache.
 MEMORY_SHARE = 0.6
 

@@ -30,7 +30,6 @@ COOLING_SHARE = 0.9  # Of the time, over which the rates fall.
 WARM_UP_STEPS, LAST_RATE_SHARE = 20, 0.005
 NARROWEST_MATRIX = 16  # Muon is for the matrices that mix many features into many.
 FROZEN = ("input_scale", "final_scale")  # These are measured.
-WEIGHTS_AN_EXAMPLE = 6_000_000  # A worker takes more examples at a time when handing in costs more.
 CORES_A_THREAD = 8  # The optimizer gets one thread for this many cores.
 POLL_S = 1.0
 BLEND = 0.005  # Of each new agreement, into the running mean.
@@ -132,11 +131,10 @@ def _work(seed: int, spec: TrainingSpec, shared: _Shared) -> None:
     while True:
         vector.data.copy_(shared.weights)
         gradient.zero_()
-        count = 1 + len(vector) // WEIGHTS_AN_EXAMPLE
-        agreements = [loss.backward(network, draw_example(spec.samples, rng)) for _ in range(count)]
+        agreement = loss.backward(network, draw_example(spec.samples, rng))
         with shared.lock:
             shared.gradient.add_(gradient)
-            shared.agreement.lerp_(torch.tensor(agreements).mean(), BLEND if shared.agreement else 1.0)
+            shared.agreement.lerp_(torch.tensor(agreement), BLEND if shared.agreement else 1.0)
             shared.handed_in.release()
 
 
