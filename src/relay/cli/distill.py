@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from relay import options
 from relay.cli.common.client_options import ApiKey, tidied
 from relay.cli.status import fetch_status
 from relay.errors import UserError
@@ -34,6 +35,8 @@ def distill(
     ] = None,
     minutes: Annotated[float, typer.Option(min=0.01, help="About how long to take.")] = 20,
     stages: Annotated[int, typer.Option(min=2, help="How many stages the model will be split into.")] = 4,
+    quantize: options.Quantize = None,
+    kv_cache_dtype: options.KvCacheDtype = "auto",
     corpus: Annotated[
         list[Path] | None,
         typer.Option(
@@ -53,6 +56,8 @@ def distill(
     cores: Annotated[int | None, typer.Option(min=1, show_default="all")] = None,
 ) -> None:
     """Fit a drafter to a model. A cluster that serves the model takes it up at once.
+
+    Give the --stages, --quantize and --kv-cache-dtype that it is served with: they decide the split to fit.
 
     The model runs split into stages, so no process holds all of it. Its samples take gigabytes in TMPDIR.
     """
@@ -78,7 +83,8 @@ def distill(
     (checkpoint, hub_id), cores = find_model(model or "toy", Terminal()), cores or all_cores()
     config, out, url = checkpoint.config, out or default_path(checkpoint), url and tidied(url)
     _check_writable(out)
-    name, split = _served_at(url, api_key, checkpoint) if url else ("", _default_split(checkpoint, stages))
+    served = checkpoint.quantized(quantize, kv_cache_dtype)
+    name, split = _served_at(url, api_key, checkpoint) if url else ("", _default_split(served, stages))
     shape = recipe.choose_shape(config, first_layers=len(split[0]))
     template = (
         None if checkpoint.path == TOY else _template(checkpoint)
@@ -152,11 +158,10 @@ def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
     from relay.control.planner.footprint import footprint_of
     from relay.control.planner.settings import Settings
     from relay.control.planner.sizing import default_split
-    from relay.speculation.drafters.distilled.training.split import as_sampled
 
     if stages > (layers := checkpoint.config.layers):
         raise UserError(f"{layers} layers cannot fill {stages} stages")
-    footprint = footprint_of(as_sampled(checkpoint), stages, is_distilled=True)
+    footprint = footprint_of(checkpoint, stages, is_distilled=True)
     return default_split(Settings(layers=layers, fingerprint="", stages=stages, footprint=footprint))
 
 

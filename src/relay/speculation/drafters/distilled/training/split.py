@@ -26,9 +26,13 @@ Result = TypeVar("Result")
 
 
 def as_sampled(model: Checkpoint) -> Checkpoint:
-    """In its quickest type, if that takes no more memory. A drafter errs far more than rounding does."""
-    rounded = model.quantized("int8")
-    return rounded if TINY_MODEL_BYTES <= model_bytes(rounded) <= model_bytes(model) else model
+    """In its quickest types, if they take no more memory. A drafter errs far more than rounding does."""
+    if model_bytes(model) < TINY_MODEL_BYTES:
+        return model
+    is_larger = model_bytes(model.quantized("int8")) > model_bytes(model)
+    return model.quantized(
+        None if is_larger else "int8", "int8" if model.config.allows_int8_cache else "auto"
+    )
 
 
 class StageRun:
