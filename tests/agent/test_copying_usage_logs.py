@@ -6,10 +6,10 @@ from collections import Counter
 import pytest
 
 from relay.accounts.pages import UsageLogs
+from relay.accounts.queries import UsageQuery
 from relay.accounts.replicator import Replicator
 from relay.accounts.totals import Counts, Row
 from relay.accounts.usage_log import UsageLog
-from relay.agent.usage.accountant import UsageQuery
 from relay.gateway.errors import ApiError
 from tests.agent.usage_log_agents import DAY, Agents
 
@@ -48,7 +48,7 @@ def test_what_a_gateway_serves_until_it_has_stopped_is_taken_over(tmp_path):
     async def story() -> None:
         (agents := Agents(tmp_path, "ab")).serve("b", "first")
         has_stopped = iter([False, True])
-        agents.of["b"].pause = lambda: agents.serve("b", str(answer := next(has_stopped))) or answer
+        agents.pause = lambda: agents.serve("b", str(answer := next(has_stopped))) or answer
         await agents.of["a"].take_over("b")
 
         assert agents.requests_on("a") == 3
@@ -61,7 +61,7 @@ def test_usage_is_not_called_taken_over_from_a_gateway_that_does_not_stop(tmp_pa
 
     async def story() -> None:
         agents = Agents(tmp_path, "ab")
-        agents.of["b"].pause = lambda: False
+        agents.pause = lambda: False
         with pytest.raises(ApiError, match="SIGTERM"):
             await agents.of["a"].take_over("b")
 

@@ -242,3 +242,14 @@ def test_a_drain_is_not_confirmed_while_its_usage_is_on_no_other_gateway(machine
     machines.wait_until(lambda: second.operate("drain", f"{second.name}-gateway").returncode == 0)
     power_off(machines, second)
     assert billed(first) == 5
+
+
+def test_usage_is_whole_after_the_accounts_processes_are_killed(machines):
+    gateways = gateways_of(machines, 2)
+    tokens = tokens_from(gateways[0], 20)
+    for each in gateways:
+        each.child("accounts").kill()
+    tokens += tokens_from(gateways[1], 30)
+
+    assert [billed(each) for each in gateways] == [tokens, tokens]
+    machines.wait_until(lambda: all(len(usage_logs_on(each)) == 2 for each in gateways))

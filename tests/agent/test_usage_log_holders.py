@@ -13,8 +13,8 @@ from relay.accounts import write_log
 from relay.accounts.database import FILE, Database, those_set_aside
 from relay.accounts.holders import holders_of, may_be_all_holders
 from relay.accounts.pages import PAGE_ROWS, Page, UsageLogs
+from relay.accounts.queries import UsageQuery
 from relay.accounts.totals import LINE, Counts, Row
-from relay.agent.usage.accountant import UsageQuery
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.cluster.roster import Gateway, Roster, site_of
 from relay.gateway.errors import ApiError

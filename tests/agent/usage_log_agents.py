@@ -4,15 +4,16 @@ import asyncio
 from collections import Counter
 from collections.abc import Collection
 from contextlib import closing
+from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 
 import msgspec
 
 from relay.accounts.database import Database
+from relay.accounts.queries import UsageQuery
 from relay.accounts.totals import LINE, Counts, Heading, Row
-from relay.agent.usage.accountant import Accountant, UsageQuery
-from relay.agent.usage.other_gateways import OtherGateways
+from relay.agent.usage.accountant import Accountant
+from relay.agent.usage.other_gateways import OtherGateways, Peers
 from relay.agent.usage.usage_log_copies import LOST_S
 from relay.cluster.joining.client import NoAnswerError
 from relay.cluster.roster import Gateway, Roster
@@ -28,11 +29,11 @@ class Agents:
     def __init__(self, folder: Path, names: Collection[str]) -> None:
         self._folder, self._loop, self._now_s = folder, asyncio.get_running_loop(), 0.0
         self.roster, self.linked = Roster(gateways={name: Gateway(1, name, "") for name in names}), set(names)
-        self._gossipers = {name: SimpleNamespace(name=name) for name in names}
         self.of = {
-            name: Accountant(folder / name, each, OtherGateways(each, self))
-            for name, each in self._gossipers.items()
+            name: Accountant(folder / name, OtherGateways(name, self, partial(self._peers_of, name)))
+            for name in names
         }
+        self.pause = lambda: True  # As any agent answers, when it is asked to stop its gateway.
         self.calls = Counter[str]()  # By the gateway that was called.
         self.before_call = lambda _name, _path: None
         self.link(names)
@@ -40,11 +41,11 @@ class Agents:
     def link(self, names: Collection[str]) -> None:
         """Only these hear each other."""
         self.linked = set(names)
-        for name, each in self._gossipers.items():
-            each.roster, each.others = self.roster, self.roster.current_gateways.keys() - {name}
-            heard = sorted(each.others & self.linked) if name in self.linked else []
-            each.answering = {other: SimpleNamespace(standing=SimpleNamespace(name=other)) for other in heard}
-            each.silent = sorted(each.others - set(heard))
+
+    def _peers_of(self, name: str) -> Peers:
+        others = self.roster.current_gateways.keys() - {name}
+        heard = sorted(others & self.linked) if name in self.linked else []
+        return Peers(self.roster, {other: other for other in heard}, sorted(others - set(heard)))
 
     def remove(self, name: str) -> None:
         self.roster = self.roster.merge(Roster(removed=frozenset({name})))
@@ -69,7 +70,7 @@ class Agents:
     async def _answer(self, name: str, path: str, request):
         agent = self.of[name]
         if path == "pause":
-            return agent.pause()
+            return self.pause()
         if path == "hand-over":
             return await agent.copies.hand_over(name) or ""
         return await {"usage_logs": agent.copies.hear, "subtotals": agent.totals.subtotals}[path](request)

@@ -1,7 +1,7 @@
 """Gateways with little processor time have many requests to copy and to add up. Does etcd go on answering?
 
-Each agent is held to a share of a processor, so that a few gateways are as busy as many would be. Then each
-is given a usage log that the others lack, and all are asked for the cluster's usage at once.
+Each agent and accounts process is held to a share of a processor, so that a few gateways are as busy as many
+would be. Then each gateway is given a usage log that the others lack, and all are asked for usage at once.
 """
 
 import secrets
@@ -65,8 +65,10 @@ class Churn:
         await_forming(cluster, self._tell)
         lapsed_before = cluster.lapses()
         with ThreadPoolExecutor(len(gateways)) as threads:
-            with held_to(share, [each.process.pid for each in gateways]):
-                self._watch(f"Each agent is held to {share} of a processor", HELD_BEFORE_S)
+            with held_to(share, [pid for each in gateways for pid in _agent_and_accounts(each)]):
+                self._watch(
+                    f"Each agent and accounts process is held to {share} of a processor", HELD_BEFORE_S
+                )
                 for gateway in gateways:
                     self._write_usage_log(gateway, requests // len(gateways))
                 first_totals = threads.map(self._is_exact, gateways)
@@ -127,6 +129,12 @@ class Churn:
         for gateway in self._cluster.gateways:
             self._log_bytes = max(self._log_bytes, write_log.size_of(gateway.folder.accounts / FILE))
             self._agent_bytes = max(self._agent_bytes, psutil.Process(gateway.process.pid).memory_info().rss)
+
+
+def _agent_and_accounts(gateway: Machine) -> list[int]:
+    accounts = gateway.child("accounts")
+    assert accounts, f"see {gateway.log}"
+    return [gateway.process.pid, accounts.pid]
 
 
 def _can_read_etcd(control_servers: ControlServers, address: str) -> bool:

@@ -14,7 +14,6 @@ from typing import Any
 
 import msgspec
 
-from relay.accounts.pacing import paced
 from relay.accounts.totals import Counts, Entry, Heading, Row
 
 FORMAT = 4
@@ -88,7 +87,7 @@ def name_begins(kind: str) -> str:
 
 def put(sql: sqlite3.Connection, table: str, rows: Iterable[Sequence[object]]) -> None:
     """With their checksums. Each replaces any with the same key."""
-    checksummed = ((*row, _checksum(row)) for row in paced(rows))
+    checksummed = ((*row, _checksum(row)) for row in rows)
     while some := list(islice(checksummed, ROWS_A_STATEMENT)):
         values = ",".join([f"({','.join('?' * len(some[0]))})"] * len(some))
         sql.execute(f"REPLACE INTO {table} VALUES {values}", list(chain.from_iterable(some)))
@@ -96,7 +95,7 @@ def put(sql: sqlite3.Connection, table: str, rows: Iterable[Sequence[object]]) -
 
 def read(sql: sqlite3.Connection, table: str, condition: str, *values: object) -> Iterator[tuple[Any, ...]]:
     """Checks their checksums."""
-    for row in paced(sql.execute(f"SELECT * FROM {table} WHERE {condition}", values)):
+    for row in sql.execute(f"SELECT * FROM {table} WHERE {condition}", values):
         if _checksum(content := row[:-1]) != row[-1]:
             raise DamageError(f"a row of {table} fails its checksum")
         yield content

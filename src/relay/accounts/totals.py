@@ -18,7 +18,6 @@ from typing import NamedTuple
 import msgspec
 from msgspec import Struct
 
-from relay.accounts.pacing import paced
 from relay.gateway.protocol.bills import Line
 
 SUM, IMPORTED_ROW, OUTPUTS, LINE = "#", "*", "+", "/"  # How the name of each kind of row begins.
@@ -136,12 +135,10 @@ def _unpacked(batches: list[bytes]) -> Iterator[Row]:
 def total(subtotals: Sequence[Subtotal], scope: Scope) -> list[Usage]:
     """No usage log may be in two of them."""
     lines = heapq.merge(*(_unpacked(each.lines) for each in subtotals), key=attrgetter("name"))
-    of_lines = scope.add_up(_once_each(paced(lines)))
+    of_lines = scope.add_up(_once_each(lines))
     in_order = sorted(add_up(chain(of_lines.items(), *(each.sums for each in subtotals))).items())
     return [
-        Usage(tenant, model, *counts, day or None)
-        for (day, tenant, model), counts in paced(in_order)
-        if any(counts)
+        Usage(tenant, model, *counts, day or None) for (day, tenant, model), counts in in_order if any(counts)
     ]
 
 
@@ -154,7 +151,7 @@ def _once_each(lines: Iterable[Row]) -> Iterator[tuple[Heading, Counts]]:
 
 def add_up(entries: Iterable[tuple[Heading, Counts]]) -> dict[Heading, Counts]:
     totals: dict[Heading, Counts] = {}
-    for heading, counts in paced(entries):
+    for heading, counts in entries:
         totals[heading] = totals[heading].plus(counts) if heading in totals else counts
     return totals
 

@@ -6,7 +6,7 @@ import gc
 import signal
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, AsyncExitStack, closing, suppress
+from contextlib import AbstractContextManager, AsyncExitStack, closing, nullcontext, suppress
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -125,11 +125,11 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(report)
         self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
-        async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
+        accounts = self.services.accounts.running() if self.services else nullcontext()
+        async with accounts, asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
-                chores = await self.services.begin(stack, self._persist)
+                chores = await self.services.begin(stack, self._persist, self._pause.ask)
                 gc.freeze()  # Or each full collection would walk every module while etcd's heartbeats wait.
-                self.services.accountant.pause = self._pause.ask
                 port = self.services.ports.coordinator
                 self._follower.own_coordinator = self.machine.listeners.from_here(port)
                 if self._served:
@@ -150,8 +150,6 @@ class Agent:
             for chore in chores:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
             await self._stop.wait()
-        if self.services:
-            await self.services.accountant.folder.close()
         if self._has_lost_usage:
             raise UserError("this machine has stopped with usage that it could not save, as is said above")
 
@@ -219,7 +217,7 @@ class Agent:
                 await self._front.drain()
                 await self._gateway.drain()
                 if self.services:
-                    await self.services.accountant.leave(self._terminal.warn)
+                    await self.services.accounts.leave(self._terminal.warn)
                 await self._worker.drain()
                 await self._pause.outlast()
         self._stop.set()

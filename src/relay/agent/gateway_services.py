@@ -3,7 +3,7 @@
 import asyncio
 import hmac
 import time
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import AsyncExitStack, asynccontextmanager, closing, suppress
 from functools import partial
 
@@ -24,9 +24,10 @@ from relay.agent.readiness import Readiness
 from relay.agent.roster import gossip
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.specs.model_files import ModelFiles
-from relay.agent.usage.accountant import Accountant
+from relay.agent.usage.accounts_child import AccountsChild, peers_of
 from relay.agent.usage.front_removal import FrontStopper
 from relay.agent.usage.other_gateways import OtherGateways
+from relay.agent.usage.rate_limiter import RateLimiter
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.duties import DutyTable
 from relay.cluster.joining.client import ControlServers
@@ -68,8 +69,9 @@ class GatewayServices:
         self.gossiper = Gossiper(
             self._folder, self._name, catching_up, self._control_servers, model_files, self._on_roster
         )
-        self._others = OtherGateways(self.gossiper, self._control_servers)
-        self.accountant = Accountant(self._folder.accounts, self.gossiper, self._others)
+        self._others = OtherGateways(self._name, self._control_servers, partial(peers_of, self.gossiper))
+        self.accounts = AccountsChild(self._folder, self.gossiper, group)
+        self._rate_limiter = RateLimiter(self.gossiper)
         self.ports = GatewayPorts(0, 0, 0)  # Known once it has begun.
         self._salt = hmac.digest(Authority.load(self._folder.node_authority).secret, b"salt", "sha256")
         self._refusals: dict[str, float] = {}  # When each was told.
@@ -124,7 +126,7 @@ class GatewayServices:
             longest,
             stray_file,
             salt=self._salt,
-            rate_limiter=self.accountant.rate_limiter,
+            rate_limiter=self._rate_limiter.address,
         )
 
     def on_refusal(self, caller: str, reason: str) -> None:
@@ -135,8 +137,11 @@ class GatewayServices:
             self._refusals[told] = now_s
             self._terminal.say("".join(filter(str.isprintable, told)))
 
-    async def begin(self, stack: AsyncExitStack, persist: Persist) -> list[Chore]:
-        """Start the control server. Returns what must then run for as long as `stack` is open."""
+    async def begin(self, stack: AsyncExitStack, persist: Persist, pause: Callable[[], bool]) -> list[Chore]:
+        """Start the control server. Returns what must then run for as long as `stack` is open.
+
+        `pause` stops this gateway for a while, and says whether it has.
+        """
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._control_servers))
         self._announce()
@@ -150,7 +155,9 @@ class GatewayServices:
             self._api.options.api_keys,
             self._etcd_in_use,
             self.pool_controller,
-            self.accountant,
+            self.accounts,
+            self._rate_limiter.limiter,
+            pause,
             FrontStopper(self._others, pool_status.linked_fronts),
         )
         control_server = ControlServer(self, folder, self.gossiper, self._etcd_in_use, admin, pool_status)
@@ -160,7 +167,7 @@ class GatewayServices:
         )
         return [
             self.gossiper.run,
-            self.accountant.run,
+            self._rate_limiter.run,
             self._readiness.watch,
             self.pool_controller.run,
             self._cell_keeper.run,

@@ -26,7 +26,7 @@ _FOR_OPERATORS = (
     "complete",
     "chat",
 )
-_NODES = ("worker", "gateway", "front")  # Agents start these.
+_NODES = ("worker", "gateway", "front", "accounts")  # Agents start these.
 _FOR_TENANTS = ("tenants", "usage", "explain")
 COMMANDS = (*_FOR_OPERATORS, *_FOR_TENANTS, "reference", "distill", "bench", "fault", *_NODES)
 _MODULES = {"token": "join", "remove": "join", "complete": "talk", "chat": "talk"}  # Others have their own.

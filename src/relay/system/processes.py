@@ -76,7 +76,13 @@ class ProcessGroup:
         self._lock = threading.Lock()
         self.closed = threading.Event()
 
-    def spawn(self, command: Sequence[str], log: Path | int, env: Mapping[str, str] | None = None) -> Process:
+    def spawn(
+        self,
+        command: Sequence[str],
+        log: Path | int,
+        env: Mapping[str, str] | None = None,
+        descriptors: Sequence[int] = (),
+    ) -> Process:
         """Start `command` with its output appended to a file or a pipe, and `env` added to ours."""
         with self._lock:
             if self.closed.is_set():
@@ -91,6 +97,7 @@ class ProcessGroup:
                     stderr=subprocess.STDOUT,
                     env={**_inheritance(), **(env or {})},
                     process_group=self._watchman.pid,
+                    pass_fds=descriptors,
                 )
             self._children = [*(other for other in self._children if other.returncode is None), child]
             return child

@@ -13,7 +13,7 @@ from relay.agent.admin.commands import Commands
 from relay.agent.admin.draining import Drains
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.roster.operator_actions import removal_of
-from relay.agent.usage.accountant import Accountant
+from relay.agent.usage.accounts_child import AccountsChild
 from relay.agent.usage.front_removal import FrontStopper
 from relay.cluster.roster import Roster, machine_of
 from relay.errors import UserError
@@ -23,7 +23,7 @@ from relay.gateway.errors import ApiError
 class UsageGuard(NamedTuple):
     """What keeps a removal from losing usage. One that is forced does without."""
 
-    accountant: Accountant
+    accounts: AccountsChild
     drains: Drains
     front_stopper: FrontStopper
 
@@ -46,7 +46,7 @@ async def remove(
             raise UserError(f"nothing has changed: {caller} has just been removed")
         with _as_refusal():
             if guard and is_running_gateway and name != gossiper.name:
-                await guard.accountant.take_over(name)
+                await guard.accounts.call("take-over", name)
             if guard and name in gossiper.roster.fronts:
                 await guard.front_stopper.stop(name)
         await commands.confirm(change)

@@ -15,9 +15,8 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from relay.accounts.limiter import Call
-from relay.accounts.pages import UsageLogs
-from relay.accounts.totals import UsageReport
+from relay.accounts.limiter import Call, Limiter
+from relay.accounts.queries import RecordsQuery, UsageQuery
 from relay.agent.admin import removal
 from relay.agent.admin.commands import Commands
 from relay.agent.admin.config import Config
@@ -27,9 +26,8 @@ from relay.agent.etcd.in_use import EtcdInUse
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
-from relay.agent.usage.accountant import Accountant, RecordsQuery, UsageQuery
+from relay.agent.usage.accounts_child import AccountsChild
 from relay.agent.usage.front_removal import FrontStopper
-from relay.agent.usage.totals import SubtotalQuery
 from relay.cluster.keys import key_commands
 from relay.cluster.keys.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.cluster.keys.keyring import Keyring, digest_of, id_of, new_key
@@ -64,10 +62,13 @@ class AdminApi:
         own_file: Path | None,
         etcd: EtcdInUse,
         pool_controller: PoolController,
-        accountant: Accountant,
+        accounts: AccountsChild,
+        limiter: Limiter,
+        pause: Callable[[], bool],
         front_stopper: FrontStopper,
     ) -> None:
-        self._accountant, self._commands = accountant, Commands(folder, gossiper, etcd)
+        self._accounts, self._limiter, self._ask_to_pause = accounts, limiter, pause
+        self._commands = Commands(folder, gossiper, etcd)
         self._drains = Drains(self._commands, gossiper, etcd, folder.gateway, pool_controller)
         self._models = Models(gossiper, pool_controller, self._commands)
         self._config = Config(gossiper, self._models, pool_controller.files, self._commands)
@@ -91,8 +92,8 @@ class AdminApi:
             ("POST", "models/cancel", partial(self._change, self._models.cancel, NameModel)),
             ("GET", "config", self._list_config),
             ("POST", "config", partial(self._change, self._config.change, SetConfig)),
-            ("GET", "usage", self._usage),
-            ("GET", "usage/report", self._usage_report),
+            ("GET", "usage", partial(self._usage, "usage")),
+            ("GET", "usage/report", partial(self._usage, "usage/report")),
             ("GET", "requests", self._requests),
             ("POST", "drain", self._drain),
             ("*", "{rest:.*}", _no_such_route),
@@ -103,12 +104,12 @@ class AdminApi:
                 for verb, path, route in table
             ),
             web.post("/remove", _handler(partial(self._remove, check_caller), check_caller)),
-            web.post("/usage_logs", _handler(self._usage_logs, check_caller)),
-            web.post("/subtotals", _handler(self._subtotals, check_caller)),
-            web.post("/hand-over", _handler(self._hand_over, check_caller)),
+            *(
+                web.post(f"/{name}", _handler(partial(self._pass_to_accounts, name), check_caller))
+                for name in ("usage_logs", "subtotals", "hand-over", "records")
+            ),
             web.post("/pause", _handler(self._pause, check_caller)),
             web.post("/pause-front", _handler(self._pause_front, check_caller)),
-            web.post("/records", _handler(self._records, check_caller)),
             web.post("/limits", _handler(self._limits, check_caller)),
         ]
 
@@ -127,13 +128,13 @@ class AdminApi:
         body = await _body(request, _Node)
         await self._drains.finish(body.node, await self._drains.begin(body.node))
         if body.node.endswith(GATEWAY_SUFFIX):
-            await self._accountant.hand_over(machine_of(body.node))
+            await self._accounts.call("hand-over-of", machine_of(body.node))
         return body
 
     async def _remove(self, caller_of: Callable[[web.Request], Holder], request: web.Request) -> object:
         """Not under `/admin`, since it takes a gateway's certificate, and no key."""
         body, caller = await _body(request, _Removal), machine_of(caller_of(request).name)
-        guard = None if body.force else removal.UsageGuard(self._accountant, self._drains, self.front_stopper)
+        guard = None if body.force else removal.UsageGuard(self._accounts, self._drains, self.front_stopper)
         await removal.remove(self._commands, self._gossiper, body.node, caller, guard)
         return body
 
@@ -210,38 +211,26 @@ class AdminApi:
         keys = await asyncio.to_thread(self._keys.merge, change.shards)
         return [keys.tenant(each.name) for each in body]
 
-    async def _usage(self, request: web.Request) -> object:
-        return (await self._usage_report(request)).usage
-
-    async def _usage_report(self, request: web.Request) -> UsageReport:
+    async def _usage(self, name: str, request: web.Request) -> object:
         query = _query(request, UsageQuery)
         await self._commands.sync()
-        return await self._accountant.usage(query)
+        return await self._accounts.call(name, query)
 
     async def _requests(self, request: web.Request) -> object:
-        return await self._accountant.records(_query(request, RecordsQuery))
+        return await self._accounts.call("requests", _query(request, RecordsQuery))
 
-    async def _usage_logs(self, request: web.Request) -> object:
+    async def _pass_to_accounts(self, name: str, request: web.Request) -> object:
         """This and the rest are for gateways' own use."""
-        return await self._accountant.copies.hear(await _body(request, UsageLogs))
-
-    async def _subtotals(self, request: web.Request) -> object:
-        return await self._accountant.totals.subtotals(await _body(request, SubtotalQuery))
-
-    async def _hand_over(self, _: web.Request) -> object:
-        return await self._accountant.copies.hand_over(self._gossiper.name) or ""
+        return await self._accounts.call(name, await _body(request, msgspec.Raw))
 
     async def _pause(self, _: web.Request) -> object:
-        return self._accountant.pause()
+        return self._ask_to_pause()
 
     async def _pause_front(self, request: web.Request) -> object:
         return await self.front_stopper.ask((await _body(request, _Node)).node)
 
-    async def _records(self, request: web.Request) -> object:
-        return await self._accountant.own_parts(await _body(request, RecordsQuery))
-
     async def _limits(self, request: web.Request) -> object:
-        return self._accountant.limiter.hear(await _body(request, Call), time.monotonic())
+        return self._limiter.hear(await _body(request, Call), time.monotonic())
 
     @property
     def _keys(self) -> Keyring:

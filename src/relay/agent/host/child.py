@@ -39,6 +39,7 @@ class Child:
         self.failure: str | None = None  # Why it last ended, until it starts again.
         self.log = LogFile(logs / f"{name}.log")
         self.process: Process | None = None
+        self.descriptors: list[int] = []  # Each of its lives inherits these.
         # `relay up` sets these two: more for its command line, and whether it is to be kept down for now.
         self.arguments: list[str] = []
         self.is_held = False
@@ -51,7 +52,7 @@ class Child:
         output, self.failure = _Output(self.log, on_event), None
         try:
             process = self.process = self._group.spawn(
-                [*command, *self.arguments], output.pipe, self._environment
+                [*command, *self.arguments], output.pipe, self._environment, self.descriptors
             )
             try:
                 while process.poll() is None and not self.is_held and not output.is_overdue(process):  # noqa: ASYNC110

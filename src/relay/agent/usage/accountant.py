@@ -1,19 +1,12 @@
-"""An agent's part in the accounts: it keeps usage logs, hands them over, gives totals, and limits rates."""
+"""What a gateway's accounts process does: it keeps usage logs, hands them over, and gives totals."""
 
 import asyncio
-import time
-from collections.abc import Callable
 from contextlib import suppress
-from datetime import date
 from pathlib import Path
-from typing import Annotated
 
-from msgspec import Meta, Struct
-
-from relay.accounts.limiter import TICK_S, Limiter
+from relay.accounts.queries import RecordsQuery, UsageQuery
 from relay.accounts.records import UNFINISHED, Part, RequestRecord, combined
 from relay.accounts.totals import Scope, UsageReport
-from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.totals import UNWRITTEN, UsageTotals, short_of_disk
@@ -26,49 +19,20 @@ HAND_OVER_TRIES = 3  # A busy gateway may miss one call.
 PAUSING_S = 60.0  # For a gateway's front and coordinator to stop.
 
 
-class UsageQuery(Struct, frozen=True, forbid_unknown_fields=True):
-    tenant: str | None = None
-    since: date = date.min
-    until: date = date.max
-    by_day: bool = False
-
-
-class RecordsQuery(Struct, frozen=True, forbid_unknown_fields=True):
-    id: str | None = None
-    limit: Annotated[int, Meta(ge=1, le=1000)] = 100
-
-
 class Accountant:
     """Methods raise ApiError."""
 
-    def __init__(self, folder: Path, gossiper: Gossiper, others: OtherGateways) -> None:
-        self._gossiper, self._others = gossiper, others
-        self.folder = AccountsFolder(folder, gossiper.name)
-        self.copies = UsageLogCopies(self.folder, gossiper, others)
-        self.totals = UsageTotals(self.folder, gossiper, others, self.copies)
-        self.limiter = Limiter(lambda name: gossiper.keys.tenant(name))
-        self.pause: Callable[[], bool] = lambda: True  # Stops this gateway for a while. Says whether it has.
-
-    @property
-    def rate_limiter(self) -> str:
-        """The address of the first gateway, by name, of those that answer. Empty if that is this one.
-
-        Members of etcd are preferred, since every gateway soon notices the loss of one of those.
-        """
-        answering, own = self._gossiper.answering.items(), self._gossiper
-        others = ((not each.etcd.has_quorum, each.standing.name, address) for address, each in answering)
-        return min([(not own.etcd.has_quorum, own.name, ""), *others])[2]
+    def __init__(self, folder: Path, others: OtherGateways) -> None:
+        self._others = others
+        self.folder = AccountsFolder(folder, others.own_name)
+        self.copies = UsageLogCopies(self.folder, others)
+        self.totals = UsageTotals(self.folder, others, self.copies)
 
     async def run(self) -> None:
         """For ever."""
         async with asyncio.TaskGroup() as group:
-            for chore in (self.folder.run(), self.copies.run(), self._keep_ticking()):
+            for chore in (self.folder.run(), self.copies.run()):
                 group.create_task(chore)
-
-    async def _keep_ticking(self) -> None:
-        while True:
-            self.limiter.tick(time.monotonic())
-            await asyncio.sleep(TICK_S)
 
     async def usage(self, query: UsageQuery) -> UsageReport:
         scope = Scope(query.since.isoformat(), query.until.isoformat(), query.tenant, query.by_day)
@@ -91,16 +55,10 @@ class Accountant:
                 usage_logs = await self.totals.survey()
                 if machine not in usage_logs or machine in short_of_disk(usage_logs):
                     return UNWRITTEN
-            return await self.copies.hand_over(machine) if self._gossiper.others else None
+            is_alone = not self._others.roster.reachable_gateways.keys() - {self._others.own_name}
+            return None if is_alone else await self.copies.hand_over(machine)
         except NoAnswerError as error:
             return str(error)
-
-    async def leave(self, warn: Callable[[str], None]) -> None:
-        """After SIGTERM. It is no failure if only this disk has some usage, as when all gateways stop."""
-        try:
-            await self.hand_over(self._gossiper.name)
-        except ApiError as error:
-            warn(f"Keep this machine's disk, since {error}")
 
     async def take_over(self, machine: str) -> None:
         """From a gateway that runs, before it is removed. Nothing that it says afterwards is believed."""

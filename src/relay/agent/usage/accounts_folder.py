@@ -1,7 +1,7 @@
-"""A gateway's `accounts/`, as its agent keeps it: with a spare copy, checked for damage, and restored.
+"""A gateway's `accounts/`: with a spare copy, checked for damage, and restored.
 
-What must always hold: nothing is read from a file that has not been checked since this agent started, or that
-is being restored.
+What must always hold: nothing is read from a file that has not been checked since this process started, or
+that is being restored.
 """
 
 import asyncio
@@ -10,13 +10,11 @@ import time
 from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import closing, suppress
-from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from relay.accounts import write_log
 from relay.accounts.database import FILE, Database, set_aside
-from relay.accounts.pacing import in_background, paced
 from relay.accounts.pages import COPY_EVERY_S
 from relay.accounts.schema import DamageError, is_damage
 from relay.accounts.spare import SPARE_FILE, Spare
@@ -60,7 +58,7 @@ class AccountsFolder:
             await self.tend()
         repairs = self._repairs
         try:
-            result = await in_background(partial(self._with_database, work))
+            result = await asyncio.to_thread(self._with_database, work)
         except (sqlite3.Error, OSError) as error:
             if not is_damage(error) and repairs == self._repairs:
                 raise self._failure(error) from None
@@ -86,7 +84,7 @@ class AccountsFolder:
     async def tend(self) -> None:
         """Brings the spare up to date, after a check if one is due. Raises ApiError if that fails."""
         if self._tending is None or self._tending.done():
-            self._tending = asyncio.create_task(in_background(self._tend))
+            self._tending = asyncio.create_task(asyncio.to_thread(self._tend))
         try:
             await asyncio.shield(self._tending)  # Its thread goes on, so no second may start.
         except (sqlite3.Error, OSError) as error:
@@ -109,7 +107,7 @@ class AccountsFolder:
     def _check(self, database: Database) -> None:
         began_s = time.monotonic()
         has_lost_rows = self._spare.is_ahead_of(database)  # Even if the spare has gone too.
-        deque(paced(entry for page in self._spare.pages() for entry in page.entries), maxlen=0)
+        deque(self._spare.pages(), maxlen=0)
         if has_lost_rows or self._spare.is_ahead_of(database):
             raise DamageError("it has lost its latest rows")
         database.check()

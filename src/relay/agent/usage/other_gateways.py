@@ -6,25 +6,44 @@ from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
 from typing import TypeVar
 
-from relay.agent.roster.gossip import EVERY_S, Gossiper
+from msgspec import Struct
+
 from relay.cluster.joining.client import ControlServers, NoAnswerError, RefusedError
+from relay.cluster.roster import Roster
 
 CALLS_AT_ONCE = 8
+CALL_S, LOOK_EVERY_S = 2.0, 0.5
 SILENT_S, LONGEST_CALL_S = 3.0, 600.0  # Either ends a patient call.
 
 Result = TypeVar("Result")
 
 
+class Peers(Struct, frozen=True):
+    """What an agent knows of the other gateways, by gossip."""
+
+    roster: Roster
+    answering: dict[str, str]  # Their addresses, by name.
+    silent: list[str]
+
+
 class OtherGateways:
     """Each call raises NoAnswerError."""
 
-    def __init__(self, gossiper: Gossiper, control_servers: ControlServers) -> None:
-        self._gossiper, self._control_servers = gossiper, control_servers
+    def __init__(self, own_name: str, control_servers: ControlServers, peers: Callable[[], Peers]) -> None:
+        self.own_name, self._control_servers, self._peers = own_name, control_servers, peers
+
+    @property
+    def roster(self) -> Roster:
+        return self._peers().roster
 
     @property
     def answering(self) -> dict[str, str]:
         """Their addresses."""
-        return {gossip.standing.name: address for address, gossip in self._gossiper.answering.items()}
+        return self._peers().answering
+
+    @property
+    def silent(self) -> list[str]:
+        return self._peers().silent
 
     async def ask(self, name: str, path: str, reply: type[Result], request: object) -> Result:
         with _refusal_as_no_answer():
@@ -40,7 +59,7 @@ class OtherGateways:
         )
         heard_s = began_s = time.monotonic()
         try:
-            while not (await asyncio.wait([call], timeout=EVERY_S))[0]:
+            while not (await asyncio.wait([call], timeout=LOOK_EVERY_S))[0]:
                 now_s = time.monotonic()
                 if name in self.answering:
                     heard_s = now_s
@@ -52,7 +71,7 @@ class OtherGateways:
             call.cancel()
 
     def _address_of(self, name: str) -> str:
-        if not (gateway := self._gossiper.roster.reachable_gateways.get(name)):
+        if not (gateway := self.roster.reachable_gateways.get(name)):
             raise NoAnswerError(f"{name} has no address")
         return gateway.address
 

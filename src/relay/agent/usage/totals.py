@@ -8,15 +8,13 @@ from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
 
-from msgspec import Struct
 from msgspec.structs import replace
 
 from relay.accounts.database import Database, damage_notice, those_set_aside
 from relay.accounts.holders import covers, holders_of, newest, owner_of
-from relay.accounts.pacing import in_background
 from relay.accounts.pages import UsageLogs
+from relay.accounts.queries import SubtotalQuery
 from relay.accounts.totals import IMPORTED_USAGE_LOG, Gap, Scope, Subtotal, UsageReport, is_imported, total
-from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.usage_log_copies import UsageLogCopies, Versions
@@ -32,27 +30,20 @@ UNWRITTEN = "it holds usage in memory that no disk has taken; make room on its d
 APART = "it has usage from before an upgrade, and could not give that to the gateway that has the rest"
 
 
-class SubtotalQuery(Struct, frozen=True):
-    usage_logs: list[str]
-    scope: Scope
-
-
 class UsageTotals:
     """Methods raise ApiError."""
 
-    def __init__(
-        self, folder: AccountsFolder, gossiper: Gossiper, others: OtherGateways, copies: UsageLogCopies
-    ) -> None:
-        self._folder, self._gossiper, self._others, self._copies = folder, gossiper, others, copies
+    def __init__(self, folder: AccountsFolder, others: OtherGateways, copies: UsageLogCopies) -> None:
+        self._folder, self._others, self._copies = folder, others, copies
         self._imported = ImportedUsage()
 
     async def report(self, scope: Scope) -> UsageReport:
         """With all that the gateways which answer have saved by now."""
         subtotals, gaps = await self._collect(scope)
         damaged = await asyncio.to_thread(those_set_aside, self._folder.path)
-        gaps += [Gap(self._gossiper.name, damage_notice(each)) for each in damaged]
+        gaps += [Gap(self._others.own_name, damage_notice(each)) for each in damaged]
         names = tuple(sorted({each.gateway for each in gaps}))
-        found = await in_background(partial(total, subtotals, scope))
+        found = await asyncio.to_thread(total, subtotals, scope)
         return UsageReport([replace(each, may_lack=names) for each in found], gaps)
 
     async def subtotals(self, query: SubtotalQuery) -> list[Subtotal]:
@@ -75,7 +66,7 @@ class UsageTotals:
 
         All are asked twice. A usage log that moves during the first round of calls is found in the second.
         """
-        names = [self._gossiper.name, *self._others.answering]
+        names = [self._others.own_name, *self._others.answering]
         first, _ = await call_each(names, self._copies.usage_logs_at)
         if short_of_disk(first):
             await asyncio.sleep(ON_ITS_WAY_S)
@@ -98,7 +89,7 @@ class UsageTotals:
             replies, failures = await call_each(shares, partial(self._subtotals_at, shares, scope))
             subtotals = [each for reply in replies.values() for each in reply]
             if covers(newest([each.versions for each in subtotals]), newest(shares.values())):
-                silent = sorted(self._gossiper.roster.current_gateways.keys() - usage_logs.keys())
+                silent = sorted(self._others.roster.current_gateways.keys() - usage_logs.keys())
                 gaps = [Gap(name, SILENT) for name in silent]
                 gaps += [Gap(name, UNWRITTEN, is_certain=True) for name in short_of_disk(usage_logs)]
                 return subtotals, gaps + [Gap(name, APART, is_certain=True) for name in apart]
@@ -119,7 +110,7 @@ class UsageTotals:
                     shares.setdefault(name, {})[usage_log] = latest.pop(usage_log)
         if not imported:
             return shares, []
-        holders = holders_of(owner_of(IMPORTED_USAGE_LOG), self._gossiper.roster)
+        holders = holders_of(owner_of(IMPORTED_USAGE_LOG), self._others.roster)
         candidates = [name for name in (*holders, *held) if name in held]
         fullest = max(candidates, key=lambda name: sum(_imported_in(held[name]).values()))
         shares.setdefault(fullest, {}).update(its_own := _imported_in(held[fullest]))
@@ -127,7 +118,7 @@ class UsageTotals:
 
     async def _subtotals_at(self, shares: Mapping[str, Versions], scope: Scope, name: str) -> list[Subtotal]:
         query = SubtotalQuery(list(shares[name]), scope)
-        if name == self._gossiper.name:
+        if name == self._others.own_name:
             return await self.subtotals(query)
         return await self._others.ask_patiently(name, "subtotals", list[Subtotal], query)
 

@@ -18,7 +18,6 @@ from functools import partial
 from relay.accounts.database import Database, sync
 from relay.accounts.holders import COPIES, by_owner, covers, holders_of
 from relay.accounts.pages import COPY_EVERY_S, Page, UsageLogs
-from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.cluster.joining.client import NoAnswerError
@@ -37,8 +36,8 @@ Versions = Mapping[str, int]  # By usage log.
 class UsageLogCopies:
     """Methods raise ApiError if this gateway's own folder fails."""
 
-    def __init__(self, folder: AccountsFolder, gossiper: Gossiper, others: OtherGateways) -> None:
-        self._folder, self._gossiper, self._others = folder, gossiper, others
+    def __init__(self, folder: AccountsFolder, others: OtherGateways) -> None:
+        self._folder, self._others = folder, others
         self._last_round: Versions = {}
         self._failed: set[str] = set()  # The gateways that could not be given their usage logs in that round.
         self._failing_since_s: dict[str, float] = {}
@@ -68,7 +67,7 @@ class UsageLogCopies:
 
     async def usage_logs_at(self, name: str) -> UsageLogs:
         """Of any gateway. Raises NoAnswerError."""
-        if name == self._gossiper.name:
+        if name == self._others.own_name:
             return await self.hear(UsageLogs({}))
         return await self._others.ask(name, "usage_logs", UsageLogs, UsageLogs({}))
 
@@ -81,7 +80,7 @@ class UsageLogCopies:
 
     async def mend(self, now_s: float) -> None:
         """One round. It gives only what we had at the last, so a live log is left to its replicator."""
-        ours, roster = await self._folder.use(Database.versions), self._gossiper.roster
+        ours, roster = await self._folder.use(Database.versions), self._others.roster
         settled = {name: min(version, self._last_round.get(name, 0)) for name, version in ours.items()}
         self._last_round = ours
         self._stood_in_for = lost = self._lost(now_s)
@@ -100,7 +99,7 @@ class UsageLogCopies:
 
     def _lost(self, now_s: float) -> list[str]:
         """One failure is not enough, however long the round took: copying would then add to an overload."""
-        failing = {*self._gossiper.silent, *self._failed}
+        failing = {*self._others.silent, *self._failed}
         self._failing_since_s = {name: self._failing_since_s.get(name, now_s) for name in failing}
         return [name for name, since_s in self._failing_since_s.items() if now_s >= since_s + LOST_S]
 
@@ -108,8 +107,8 @@ class UsageLogCopies:
         """`held` has what other gateways have just said."""
         surplus = {}
         for owner, usage_logs in by_owner(ours).items():
-            holders = holders_of(owner, self._gossiper.roster)
-            if owner != self._gossiper.name and len(held.keys() & holders) == COPIES:
+            holders = holders_of(owner, self._others.roster)
+            if owner != self._others.own_name and len(held.keys() & holders) == COPIES:
                 for usage_log, version in usage_logs.items():
                     if all(held[name].get(usage_log, 0) >= version for name in holders):
                         surplus[usage_log] = version
@@ -117,7 +116,7 @@ class UsageLogCopies:
 
     async def hand_over(self, name: str) -> str | None:
         """Has a gateway give all its usage logs to others, or says why it cannot. Raises NoAnswerError."""
-        if name == self._gossiper.name:
+        if name == self._others.own_name:
             return await self._copy_somewhere(await self._folder.use(Database.versions))
         return await self._others.ask_patiently(name, "hand-over", str, {}) or None
 
@@ -131,7 +130,7 @@ class UsageLogCopies:
     async def _copy_somewhere(self, wanted: Versions) -> str | None:
         """Gives these usage logs to their holders, or to stand-ins. Says why, if one is then only here."""
         held, failures = dict[str, Versions](), dict[str, str]()
-        while due := self._next_to_give(wanted, held, [*self._gossiper.silent, *failures]):
+        while due := self._next_to_give(wanted, held, [*self._others.silent, *failures]):
             given, failed = await call_each(due, lambda name: self._give_all(name, due[name]))
             held, failures = held | given, failures | failed
         for usage_log, version in wanted.items():
@@ -144,8 +143,8 @@ class UsageLogCopies:
     ) -> dict[str, dict[str, int]]:
         due: dict[str, dict[str, int]] = {}
         for owner, usage_logs in by_owner(wanted).items():
-            for name in holders_of(owner, self._gossiper.roster, absent):
-                if name != self._gossiper.name and not covers(held.get(name, {}), usage_logs):
+            for name in holders_of(owner, self._others.roster, absent):
+                if name != self._others.own_name and not covers(held.get(name, {}), usage_logs):
                     due.setdefault(name, {}).update(usage_logs)
         return due
 
