@@ -46,7 +46,8 @@ async def call(queue: socket.socket, name: str, body: bytes) -> bytes:
         reader, writer = await _connect(queue)
         with closing(writer):
             _write(writer, _Call(name, body))
-            await asyncio.wait_for(reader.readexactly(len(_TAKEN_UP)), TAKEN_UP_S)
+            async with asyncio.timeout(TAKEN_UP_S):
+                await reader.readexactly(len(_TAKEN_UP))
             answer = msgspec.msgpack.decode(await _read(reader), type=_Answer)
     except (OSError, asyncio.IncompleteReadError):
         why = "this gateway's accounts process does not answer; try again, or see logs/accounts.log"
