@@ -14,12 +14,15 @@ from statistics import median_low
 from typing import NamedTuple
 
 from relay.transport.datagrams.path_estimates import BaseDelay, Bottleneck
+from relay.transport.datagrams.trickle import Trickle
 
 INITIAL_WINDOW_BYTES = 512 << 10  # Paced. A replaced stage needs its links at full speed at once.
-MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 48 << 10, 64 << 20
+MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 3 << 10, 64 << 20
+SMALL_WINDOW_BYTES = 48 << 10  # Only a path that overflows round after round gets less.
 QUEUE_S = 0.015  # Less than this may be jitter.
 
 _MIN_BURST_BYTES, _MAX_BURST_BYTES = 3 << 10, 256 << 10
+_MIN_BLOCK_BYTES = 1100  # It fits the smallest packet.
 _TIMER_S = 0.002  # Pacing cannot be finer than the shell's timer.
 # Once the capacity is known, we pace a little above it, so that the estimate can rise, and queue little.
 _PROBING_GAIN, _FULL_QUEUE_S = 1.2, 0.025
@@ -30,7 +33,7 @@ _MIN_PACING_ROUND_S = 0.005
 _BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.5
 _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES, _UNSURE_GROWTH = 1000, 0.1
-_MAX_RANDOM_LOSS = 0.25
+_MAX_RANDOM_LOSS, _POLICED_LOSS = 0.25, 0.5  # A path with no buffer shows that it is full only by loss.
 _FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
 # Without a queue of ours, loss counts as congestion only this far above the usual. That catches policers and
 # very short buffers.
@@ -65,7 +68,7 @@ class Congestion:
         self.round_trip_s = 0.0
         self.queue_s = 0.0
         self.is_bulk = False  # What is being sent can wait, so it goes smoothly, by the smaller window.
-        self.bottleneck = Bottleneck()
+        self.bottleneck, self.trickle = Bottleneck(), Trickle()
         self._round = Round(now_s)
         self._base_delay = BaseDelay(now_s)
         self._random_loss = 0.0
@@ -79,16 +82,22 @@ class Congestion:
         return self.window_bytes < 1.5 * self._limit_bytes < math.inf
 
     @property
+    def _is_trickle(self) -> bool:
+        return self.trickle.overflows or self.window_bytes < SMALL_WINDOW_BYTES
+
+    @property
     def paced_window_bytes(self) -> int:
         return self.bulk_window_bytes if self.is_bulk else self.window_bytes
 
     @property
     def block_bytes(self) -> int:
         """An urgent frame may wait for one block, so on a thin link they are small."""
-        return self.paced_window_bytes // (16 if self.bottleneck.is_known else 6)
+        return max(self.paced_window_bytes // (16 if self.bottleneck.is_known else 6), _MIN_BLOCK_BYTES)
 
     @property
     def burst_bytes(self) -> int:
+        if self._is_trickle:
+            return _MIN_BLOCK_BYTES
         is_gentle = self.is_bulk or self._is_near_limit or self.bottleneck.is_known
         share_bytes = self.paced_window_bytes // (32 if is_gentle else 4)
         return min(max(share_bytes, int(_TIMER_S * self._bytes_per_s), _MIN_BURST_BYTES), _MAX_BURST_BYTES)
@@ -101,7 +110,8 @@ class Congestion:
     @property
     def _bytes_per_s(self) -> float:
         gain = _PROBING_GAIN if self.is_bulk or self._is_near_limit else 4
-        most_bytes = max(_PROBING_GAIN * self.bottleneck.bytes_per_s * self._pacing_round_s, MIN_WINDOW_BYTES)
+        least_bytes = min(self.window_bytes, SMALL_WINDOW_BYTES)
+        most_bytes = max(_PROBING_GAIN * self.bottleneck.bytes_per_s * self._pacing_round_s, least_bytes)
         return min(gain * self.paced_window_bytes, most_bytes) / self._pacing_round_s
 
     @property
@@ -142,6 +152,8 @@ class Congestion:
 
     def _end_round(self, ended: Round, now_s: float) -> None:
         trial, self._tentative = self._tentative, None
+        may_be_full = self.queue_s > QUEUE_S or ended.lost_share > _POLICED_LOSS
+        self.trickle.observe(ended.packets, sum(ended.lost_runs) * may_be_full, self.queue_s, now_s)
         if trial and self.queue_s <= QUEUE_S and trial.lost_share / 2 < ended.lost_share < _MAX_RANDOM_LOSS:
             # The loss has outlasted our backing off, so it is the path's own.
             self._random_loss = min(ended.lost_share, trial.lost_share)
@@ -150,17 +162,18 @@ class Congestion:
         else:
             self._adjust(ended, now_s)
         bulk_bytes = self.bulk_window_bytes * (_BULK_BACK_OFF if self.queue_s > QUEUE_S else _BULK_GROWTH)
-        self.bulk_window_bytes = min(max(int(bulk_bytes), MIN_WINDOW_BYTES), self.window_bytes)
+        self.bulk_window_bytes = min(max(int(bulk_bytes), SMALL_WINDOW_BYTES), self.window_bytes)
 
     def _is_our_queue(self, ended: Round) -> bool:
         queued_bytes = ended.peak_bytes * self.queue_s / self._pacing_round_s
-        return self.queue_s > QUEUE_S and queued_bytes > _FAIR_QUEUE_BYTES
+        return self.queue_s > QUEUE_S and (queued_bytes > _FAIR_QUEUE_BYTES or self._is_trickle)
 
     def _adjust(self, ended: Round, now_s: float) -> None:
         has_queue = self.queue_s > QUEUE_S
         is_our_queue = self._is_our_queue(ended)
         was_limited = ended.peak_bytes >= 0.9 * self.window_bytes or (has_queue and self.bottleneck.is_known)
-        is_congested = sum(ended.lost_runs) > self._excused_losses(ended.packets, is_our_queue)
+        excused = 0 if self.trickle.overflows else self._excused_losses(ended.packets, is_our_queue)
+        is_congested = sum(ended.lost_runs) > excused
         ended.overflowed = (has_queue or is_congested) and (was_limited or is_our_queue)
         if ended.lost_share < self._random_loss or not (is_congested or is_our_queue or was_limited):
             self._random_loss += (ended.lost_share - self._random_loss) / 16
@@ -192,5 +205,10 @@ class Congestion:
             self.bottleneck.on_overflow(now_s)
         share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
         self._tentative = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share)
-        self.window_bytes = max(int(share * self.window_bytes), MIN_WINDOW_BYTES)
+        if self.trickle.overflows:  # It may have used only a little of its window.
+            self.window_bytes = max(int(min(share * self.window_bytes, got_through_bytes)), MIN_WINDOW_BYTES)
+        else:
+            self.window_bytes = max(
+                int(share * self.window_bytes), min(self.window_bytes, SMALL_WINDOW_BYTES)
+            )
         self._limit_bytes, self._backed_off_s = max(got_through_bytes, self.window_bytes), now_s

@@ -69,7 +69,7 @@ SHARD_HEADER = struct.Struct("!BQIBB")
 
 
 class Ack(Struct, frozen=True, array_like=True):
-    """All that a receiver knows, so any ack makes good those that were lost."""
+    """Any ack makes good those that were lost, but that it tells only of recent gaps."""
 
     newest: Number  # The highest packet that has come, acks apart.
     arrived_s: Seconds  # When it came, by the receiver's clock.

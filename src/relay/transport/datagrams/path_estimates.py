@@ -7,8 +7,9 @@ _SAMPLE_S = 0.06  # Long beside jitter, and about what a router buffers.
 _RECENT_SAMPLES = 8
 _REMEMBERED_S = 30.0
 _SPAN_S = 15.0  # The least is remembered for this long, or up to twice as long.
-# A rise of more than this between two acks is a change of route. A queue of ours grows more gradually.
+# A rise of more than this between two acks is a change of route. A queue of ours grows more gradually...
 _JUMP_S = 0.04
+_JUMPS_APART_S = 3.0  # ...but on a trickle, where one packet may take as long. There it jumps all the time.
 
 
 class Bottleneck:
@@ -51,6 +52,7 @@ class BaseDelay:
     def __init__(self, now_s: float) -> None:
         self._before_s = self._lately_s = self._latest_s = math.inf
         self._span_ends_s = now_s + _SPAN_S
+        self._jumped_s, self._unjumped_s = -math.inf, math.inf  # When it last did, and the least until then.
 
     @property
     def seconds(self) -> float:
@@ -60,6 +62,13 @@ class BaseDelay:
         if now_s >= self._span_ends_s:
             self._before_s, self._lately_s, self._span_ends_s = self._lately_s, math.inf, now_s + _SPAN_S
         if (rise_s := delay_s - self._latest_s) > _JUMP_S:
-            # A longer route. If it was only a pause, the next sample brings the least down again.
-            self._before_s, self._lately_s = self._before_s + rise_s, self._lately_s + rise_s
+            self._on_jump(rise_s, now_s)
         self._lately_s, self._latest_s = min(self._lately_s, delay_s), delay_s
+
+    def _on_jump(self, rise_s: float, now_s: float) -> None:
+        if now_s < self._jumped_s + _JUMPS_APART_S:
+            self._lately_s, self._unjumped_s = min(self._lately_s, self._unjumped_s), math.inf
+        else:  # A longer route. If it was only a pause, the next sample brings the least down again.
+            self._unjumped_s = self.seconds
+            self._before_s, self._lately_s = self._before_s + rise_s, self._lately_s + rise_s
+        self._jumped_s = now_s

@@ -76,10 +76,12 @@ class Sender:
             self._progress_s = now_s
         count = math.ceil(len(data) / (packet_bytes - OVERHEAD_BYTES - SHARD_HEADER.size))
         self._blocks[number] = _Block(data, count)
-        self._make_due(number, count)
+        self._make_due(number, count, now_s)
 
-    def _make_due(self, number: int, needed: int) -> None:
-        spare = min(self.loss.parity_for(needed), _MAX_PARITY_SHARDS)
+    def _make_due(self, number: int, needed: int, now_s: float) -> None:
+        spare = min(
+            self.loss.parity_for(needed, self.congestion.trickle.packet_share(now_s)), _MAX_PARITY_SHARDS
+        )
         self._due[number] = self._blocks[number].next_indices(needed + spare)
         self.totals.data_packets += needed
         self.totals.parity_packets += spare
@@ -121,9 +123,9 @@ class Sender:
             self.loss.observe(ended.packets, ended.lost_runs, now_s, overflowed=ended.overflowed)
         if (progress := (ack.next_block, ack.missing[:1].strip(bytes([UNSEEN])))) != self._progress:
             self._progress, self._progress_s = progress, now_s
-        self._find_repairs(ack)
+        self._find_repairs(ack, now_s)
 
-    def _find_repairs(self, ack: Ack) -> None:
+    def _find_repairs(self, ack: Ack, now_s: float) -> None:
         for number, block in list(self._blocks.items()):
             place = number - ack.next_block
             missing = 0 if place < 0 else ack.missing[place] if place < len(ack.missing) else UNSEEN
@@ -135,7 +137,7 @@ class Sender:
                 block.was_resent = True
                 if missing >= block.count:
                     block.sent_shards = 0  # Data is cheaper than parity, to make and to use.
-                self._make_due(number, min(missing, block.count))
+                self._make_due(number, min(missing, block.count), now_s)
 
     def forget(self, now_s: float) -> None:
         """The path has been given up, and the blocks will go another way."""
