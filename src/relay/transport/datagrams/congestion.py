@@ -47,7 +47,7 @@ class Round:
     lost_runs: list[int] = field(default_factory=list)
     peak_bytes: int = 0  # In flight.
     delays_s: list[float] = field(default_factory=list)
-    overflowed: bool = False  # Its loss is put down to our sending too much, which parity would make worse.
+    overflowed: bool = False  # Its loss is put down to a full path, which parity would make worse.
 
     @property
     def lost_share(self) -> float:
@@ -174,7 +174,9 @@ class Congestion:
         was_limited = ended.peak_bytes >= 0.9 * self.window_bytes or (has_queue and self.bottleneck.is_known)
         excused = 0 if self.trickle.overflows else self._excused_losses(ended.packets, is_our_queue)
         is_congested = sum(ended.lost_runs) > excused
-        ended.overflowed = (has_queue or is_congested) and (was_limited or is_our_queue)
+        is_ours = (has_queue or is_congested) and (was_limited or is_our_queue)
+        is_a_flood = is_congested and ended.lost_share > _MAX_RANDOM_LOSS  # Whoever sent it.
+        ended.overflowed = bool(ended.lost_runs) and (is_ours or is_a_flood)
         if ended.lost_share < self._random_loss or not (is_congested or is_our_queue or was_limited):
             self._random_loss += (ended.lost_share - self._random_loss) / 16
         if is_congested:

@@ -33,7 +33,7 @@ class _Memory:
 class LossMeter:
     def __init__(self) -> None:
         self._short, self._long, self._all = map(_Memory, (_SHORT_SPAN_S, _LONG_SPAN_S, _REPORT_SPAN_S))
-        self._parity: dict[tuple[int, float], int] = {}
+        self._parity: dict[int, int] = {}
 
     @property
     def share(self) -> float:
@@ -47,13 +47,16 @@ class LossMeter:
         if not overflowed:
             for memory in (self._short, self._long):
                 memory.add(packets, [length for length in runs if length <= MAX_RUN], now_s)
-        self._parity = {}
+            self._parity = {}
 
-    def parity_for(self, shards: int, packet_share: float) -> int:
-        """A failure costs a round trip, and on a full path each packet costs `packet_share` of one."""
-        if (key := (shards, max(packet_share, FAILURE_PROBABILITY))) not in self._parity:
-            self._parity[key] = least_parity(shards, self._run_rates(), key[1])
-        return self._parity[key]
+    def forget(self) -> None:
+        """What was taken for random loss has turned out to be overflow."""
+        self._short, self._long, self._parity = _Memory(_SHORT_SPAN_S), _Memory(_LONG_SPAN_S), {}
+
+    def parity_for(self, shards: int) -> int:
+        if shards not in self._parity:
+            self._parity[shards] = least_parity(shards, self._run_rates())
+        return self._parity[shards]
 
     def _run_rates(self) -> dict[int, float]:
         packets = self._long.packets + _PRIOR_PACKETS
@@ -65,14 +68,14 @@ class LossMeter:
         return rates
 
 
-def least_parity(shards: int, run_rates: dict[int, float], failure_probability: float) -> int:
+def least_parity(shards: int, run_rates: dict[int, float]) -> int:
     """`run_rates` has, for each length, the probability that a run of it begins at any one packet."""
     most = shards + MAX_RUN // 2
     # Parity is lost too, and a run that began just before the block may reach into it.
     exposed = shards * (1 + 2 * sum(length * rate for length, rate in run_rates.items()))
     runs = {length: rate * (exposed + length - 1) for length, rate in run_rates.items()}
     probabilities = [math.exp(-sum(runs.values()))]  # Of losing 0, 1, 2... packets, by Panjer's recursion.
-    while 1 - sum(probabilities) > failure_probability and (lost := len(probabilities)) <= most:
+    while 1 - sum(probabilities) > FAILURE_PROBABILITY and (lost := len(probabilities)) <= most:
         ways = (
             length * count * probabilities[lost - length] for length, count in runs.items() if length <= lost
         )

@@ -79,9 +79,8 @@ class Sender:
         self._make_due(number, count, now_s)
 
     def _make_due(self, number: int, needed: int, now_s: float) -> None:
-        spare = min(
-            self.loss.parity_for(needed, self.congestion.trickle.packet_share(now_s)), _MAX_PARITY_SHARDS
-        )
+        is_full = self.congestion.trickle.is_full(now_s)
+        spare = 0 if is_full else min(self.loss.parity_for(needed), _MAX_PARITY_SHARDS)
         self._due[number] = self._blocks[number].next_indices(needed + spare)
         self.totals.data_packets += needed
         self.totals.parity_packets += spare
@@ -121,6 +120,8 @@ class Sender:
         round_trip_s, acked_bytes = max(now_s - sent_s - ack.held_s, 0), flying_bytes - self.flying_bytes
         if ended := self.congestion.on_ack(round_trip_s, ack.arrived_s - sent_s, acked_bytes, now_s):
             self.loss.observe(ended.packets, ended.lost_runs, now_s, overflowed=ended.overflowed)
+            if self.congestion.trickle.is_full(now_s):
+                self.loss.forget()
         if (progress := (ack.next_block, ack.missing[:1].strip(bytes([UNSEEN])))) != self._progress:
             self._progress, self._progress_s = progress, now_s
         self._find_repairs(ack, now_s)

@@ -10,13 +10,14 @@ from typing import NamedTuple
 _ROUNDS = 8
 _LOST_SHARE, _LOST_PACKETS = 0.15, 12  # More than any path's random loss, and than chance.
 _LONG_QUEUE_S = 0.045  # No jitter lasts as long.
+_FEW_PACKETS = 200  # A path that carries more in a round has room for parity, whatever its queue.
 _REMEMBERED_S = 30.0
 
 
 class _Round(NamedTuple):
     packets: int
     suspect_losses: int  # Of a round that showed some sign of a full path.
-    queue_s: float
+    has_long_queue: bool
 
 
 class Trickle:
@@ -26,18 +27,18 @@ class Trickle:
         self.overflows = False
 
     def observe(self, packets: int, suspect_losses: int, queue_s: float, now_s: float) -> None:
-        self._rounds.append(_Round(packets, suspect_losses, queue_s))
+        self._rounds.append(
+            _Round(packets, suspect_losses, queue_s > _LONG_QUEUE_S and packets < _FEW_PACKETS)
+        )
         lost = [each.suspect_losses for each in self._rounds]
         least = max(_LOST_SHARE * sum(each.packets for each in self._rounds), _LOST_PACKETS)
         self.overflows = _are_most([each > 0 for each in lost]) and sum(lost) >= least
-        if self.overflows or _are_most([each.queue_s > _LONG_QUEUE_S for each in self._rounds]):
+        if self.overflows or _are_most([each.has_long_queue for each in self._rounds]):
             self._full_until_s = now_s + _REMEMBERED_S
 
-    def packet_share(self, now_s: float) -> float:
-        """Of a round trip, the part for which one more packet would hold up the rest. Zero with room."""
-        if now_s >= self._full_until_s:
-            return 0
-        return len(self._rounds) / sum(each.packets for each in self._rounds)
+    def is_full(self, now_s: float) -> bool:
+        """Then parity would take the place of data, and cost more time than the repairs that it saves."""
+        return now_s < self._full_until_s
 
 
 def _are_most(rounds: list[bool]) -> bool:
