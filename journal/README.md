@@ -143,6 +143,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 
 ## The network
 
+- [A link sends what its path can carry](thin-links.md). A full trickle gets a window of two packets and no parity.
 - [A lost packet costs no round trip](lossy-links.md). UDP with Reed-Solomon parity keeps full speed at 1% loss, where
   TCP kept a quarter.
 - [The link emulator](link-emulator.md). A proxy of our own emulates the cities without root, and real packets check it.
@@ -192,7 +193,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Bills that are only added up](bills.md). Each request is billed by itself, and no day is closed. Old accounts keep their lines, since no conversion could be exact.
 - [Usage that is counted once](usage.md). Each core's life has its own book, and a request joins its sums only if no other can know of it.
 - [The link is the lease](link-is-the-lease.md). Workers register with their cell's coordinators, so no gateway works for another cell's workers.
-- [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster, and threads that go through rows give way to the event loop.
+- [Accounts have a process of their own](accounts-process.md). The agent passes pages and totals on as bytes.
+- [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
   opens no port.
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's

@@ -1,5 +1,7 @@
 # Usage on three gateways
 
+*The pacing of threads has since given way to [a process for the accounts](accounts-process.md).*
+
 **A book's three holders follow from its name and the roster. They compare versions every four seconds, and `relay usage` has each book added up where it is.**
 That alone did not save etcd. The agent's threads must also give way to its event loop, and a slow gateway must not be taken for a lost one.
 **It is not enough yet: of [three whole runs](#three-whole-runs), one passed.** Every total was exact, but leases lapsed in two.

@@ -220,7 +220,7 @@ def test_a_lone_gateway_whose_disk_is_full_says_what_totals_lack_and_what_a_stop
     (only,) = gateways_of(machines, 1)
     assert tokens_from(only, 2) == 2
     machines.wait_until(lambda: billed(only) == 2)
-    for each in (psutil.Process(only.process.pid), only.child("gateway")):
+    for each in (psutil.Process(only.process.pid), only.child("gateway"), only.child("accounts")):
         each.rlimit(resource.RLIMIT_FSIZE, (0, resource.RLIM_INFINITY))
     assert tokens_from(only, 5) == 5
     machines.wait_until(

@@ -209,3 +209,38 @@ def test_a_path_is_given_up_if_it_stops_with_the_window_full_of_blocks_that_have
 
     assert sender.flying_bytes >= sender.congestion.window_bytes
     assert sender.stalled_s < ROUND_TRIP_S + 0.5
+
+
+@pytest.mark.parametrize("mbit_s", [0.25, 0.5])
+def test_a_trickle_is_not_flooded_gets_no_parity_and_is_used_in_full_once_it_widens(mbit_s: float) -> None:
+    path = Path()
+    path.stream(600, 0.02, for_s=2)
+    path.set(bytes_per_s=mbit_s * 1e6 / 8)
+    for _ in range(int(mbit_s * 8000)):
+        path.send(bytes(600))
+    path.run(15)
+    before, frames, drops = path.near.link.stats, len(path.far.received), path.near.dropped_by_queue
+    path.run(10)
+    after = path.near.link.stats
+
+    assert (len(path.far.received) - frames) * 600 > 0.7 * 10 * mbit_s * 1e6 / 8
+    assert path.near.dropped_by_queue - drops < 0.15 * (after.data_packets - before.data_packets)
+    assert parity_share(before, after) == 0
+
+    path.set(bytes_per_s=125e6)
+    path.run(10)
+    path.stream(BATCH_BYTES, STEP_S, for_s=8)
+    assert fmean(path.stream(BATCH_BYTES, STEP_S, for_s=1)) < 0.01
+
+
+def test_one_blip_does_not_make_an_idle_link_a_trickle() -> None:
+    path = Path()
+    path.stream(600, 0.02, for_s=2)
+    path.set(loss_share=1)
+    for _ in range(15):
+        path.send(bytes(600))
+        path.run(0.02)
+    path.set(loss_share=0)
+    path.run(2)
+
+    assert max(path.stream(BATCH_BYTES, STEP_S, for_s=STEP_S)) < 0.1
