@@ -115,11 +115,12 @@ def hard_to_add(rows, width):
 def test_an_int8_product_has_the_specified_bits_in_any_batch(width, processor):
     x = np.vstack([awkward_inputs(79, width), hard_to_add(24, width)])
     x[3:6] *= np.array([[1e-13], [1e-22], [1e12]], np.float32)
+    x = np.tile(x, (4, 1))
     stored = np.vstack([awkward_inputs(51, width), hard_to_add(24, width)]).view(np.uint8)
     expected = specification.rotated_product(x, "F32", stored)
     set_threads(3)
 
-    for rows in (*range(1, 14), 17, 33, 64, 103):
+    for rows in (*range(1, 14), 17, 103, 412):
         assert same_bits(multiply("F32", stored, x[-rows:], processor, rotated=True), expected[-rows:])
 
 

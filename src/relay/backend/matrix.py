@@ -1,19 +1,23 @@
 """A weight matrix, packed for the kernels: in the type that it was stored in, or as `INT8`."""
 
+import functools
 from collections.abc import Iterator
 
 import numpy as np
+import structlog
 
 from relay.backend import weight_cache
 from relay.backend.footprint import packed_bytes
-from relay.backend.formats import CHUNK, FORMATS, PANEL, WORD, Bytes, pack, panel_bytes, to_floats
+from relay.backend.formats import BLOCK, CHUNK, FORMATS, PANEL, WORD, Bytes, pack, panel_bytes, to_floats
 from relay.backend.interface import Floats
 from relay.backend.kernels.products import MATRIX, multiply_plain, plain_routes, rotate
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.memory import reserve
+from relay.backend.synthetic import random_rows
 from relay.backend.tensors import read_by_expert, read_floats, rows_key
+from relay.backend.tiles.amx_blocks import blocks_amx_tile
 from relay.backend.tiles.compiler import NATIVE, Processor
-from relay.backend.tiles.int8 import int8_tile
+from relay.backend.tiles.int8 import int8_amx_tile, int8_tile
 from relay.backend.tiles.products import Tile, product_tile
 from relay.backend.tiles.rotation import OFFSET, SCALE, rounded_bytes, rounder
 from relay.model.checkpoint import Checkpoint
@@ -21,6 +25,9 @@ from relay.model.config import bias_of
 from relay.model.stored import INT8, KINDS
 
 PACKED_AT_ONCE_BYTES = 2**18  # Packing makes several copies, which should stay in the processor's cache.
+CHECKED_ROWS = 85  # Several of AMX's tiles, and part of one.
+
+log = structlog.get_logger()
 
 
 class Matrix:
@@ -32,10 +39,11 @@ class Matrix:
         packed: Bytes,
         processor: Processor = NATIVE,
         biases: Floats | None = None,
+        tile: Tile | None = None,
     ) -> None:
         """`packed` may hold several experts' panels, one after another. `biases` has as many."""
         self.packed, self._biases = packed, biases  # Kept alive here: `record` holds only their addresses.
-        tile = tile_for(kind, processor)
+        tile = tile or tile_for(kind, processor)
         fields = (
             tile.address,
             tile.rows,
@@ -85,8 +93,29 @@ class Matrix:
         multiply_plain(self.record, np.require(x, np.float32, ["C", "W"]), out, threads())
 
 
+@functools.cache
 def tile_for(kind: str, processor: Processor) -> Tile:
+    """AMX's, if there is one, it may be used, and it gives the bits of portable code here and now."""
+    amx = int8_amx_tile(processor) if kind == INT8 else blocks_amx_tile(kind, processor)
+    if amx and _agrees_with_portable_code(kind, amx, processor):
+        return amx
+    if amx:
+        log.warning(f"doing without AMX: its products of {kind} are wrong on this machine")
+    return _plain_tile(kind, processor)
+
+
+def _plain_tile(kind: str, processor: Processor) -> Tile:
     return int8_tile(processor._replace(is_rough=False)) if kind == INT8 else product_tile(kind, processor)
+
+
+def _agrees_with_portable_code(kind: str, tile: Tile, processor: Processor) -> bool:
+    stored_kind, inputs = ("BF16", 2 * CHUNK + BLOCK) if kind == INT8 else (kind, 2 * CHUNK)
+    packed = panels_of(stored_kind, random_rows(stored_kind, (PANEL, inputs), kind), rotated=kind == INT8)
+    x = to_floats("BF16", random_rows("BF16", (CHECKED_ROWS, inputs), "inputs"))
+    portable, outs = Processor(processor.name, ""), np.empty((2, len(x), PANEL), np.float32)
+    Matrix(kind, PANEL, inputs, packed, processor, tile=tile).multiply(x, outs[0])
+    Matrix(kind, PANEL, inputs, packed, portable, tile=_plain_tile(kind, portable)).multiply(x, outs[1])
+    return np.array_equal(*outs.view(np.uint32))
 
 
 def panels_of(kind: str, stored: Bytes, *, rotated: bool = False, processor: Processor = NATIVE) -> Bytes:

@@ -32,9 +32,9 @@ from relay.backend.kernels.simd import (
     to_float,
 )
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_ticket, take_tickets, together
+from relay.backend.tiles.amx import MOST_ROWS
 from relay.backend.tiles.compiler import CACHE_LINE_BYTES
 from relay.backend.tiles.dots import MAX_INPUT, MAX_ROUGH_INPUT, MAX_ROUGH_SUM
-from relay.backend.tiles.int8 import AMX_ROWS
 from relay.backend.tiles.products import (
     FLOAT_CHUNK,
     HALF_OFFSET,
@@ -64,13 +64,14 @@ CLAIMS, MAX_CLAIM_BYTES = 4, 2**21  # A thread claims this part of what is left 
 # Below this many multiply-adds, waking threads costs more than it saves.
 THREADED_PRODUCTS = 4_000_000
 THREADED_ROTATIONS = 16_384  # In floats.
+BAND_INPUTS = 600_000  # Rounded, they take half of a second-level cache of 1.25 MB.
 FETCH_ROWS = 16  # Fetching a weight from memory takes about as long as using it on this many rows.
 
 
 class Routes(NamedTuple):
     """Which rows meet which expert's matrix. A plain matrix is expert 0."""
 
-    sources: Ints  # For each row of the output, its row of the input.
+    sources: Ints  # For each row of the output, its row of the input. Within a run they ascend.
     runs: Ints  # [run, (expert, start, stop)], over the output's rows. None is longer than `RUN_ROWS`.
 
 
@@ -139,6 +140,14 @@ def _quantize(row: int, x: Floats, is_rough: bool, out: Bytes) -> None:
         store(out, to + SUM, np.float32(total))
 
 
+@kernel
+def _by_chunk(x: Floats, rows: int, size_bytes: int) -> Bytes:
+    """`[chunk, row, its bytes]`. AMX reads whole tiles of rows, so there is room for one after the last."""
+    chunks = -(-x.shape[1] // CHUNK)
+    memory = np.empty((chunks * rows + MOST_ROWS * (rows > 0)) * size_bytes, np.uint8)
+    return memory[: chunks * rows * size_bytes].reshape(chunks, rows, size_bytes)
+
+
 @for_each
 def _rotate(row: int, rounder: int, x: Floats, sources: Ints, out: Bytes) -> None:
     source = address(x, sources[row] * x.shape[1])
@@ -147,12 +156,7 @@ def _rotate(row: int, rounder: int, x: Floats, sources: Ints, out: Bytes) -> Non
 
 @kernel
 def rotate(rounder: int, rounded_bytes: int, x: Floats, sources: Ints, threads: int) -> Bytes:
-    """`[chunk, row, its bytes]`. AMX reads whole tiles of rows, so there is room for one after the last."""
-    chunks = -(-x.shape[1] // CHUNK)
-    size = chunks * len(sources) * rounded_bytes
-    out = np.empty(size + AMX_ROWS * rounded_bytes, np.uint8)[:size].reshape(
-        chunks, len(sources), rounded_bytes
-    )
+    out = _by_chunk(x, len(sources), rounded_bytes)
     _rotate(
         threads if len(sources) * x.shape[1] >= THREADED_ROTATIONS else 1,
         len(sources),
@@ -170,9 +174,8 @@ def _count_panels(matrices: Matrices) -> int:
 
 
 @inner
-def _find_panel(matrices: Matrices, routes: Routes, panels: int, ticket: int) -> tuple[int, int, int, int]:
-    """A ticket's matrix, that matrix's first column of the output, the panel within it, and its address."""
-    expert, panel = routes.runs[ticket // panels, 0], ticket % panels
+def _find_panel(matrices: Matrices, expert: int, panel: int) -> tuple[int, int, int, int]:
+    """Its matrix, that matrix's first column of the output, its place in that matrix, and its address."""
     index = column = 0
     while panel * PANEL >= matrices[index]["outputs"]:
         panel -= -(-matrices[index]["outputs"] // PANEL)
@@ -188,13 +191,13 @@ def _multiply_panel(
     matrices: Matrices,
     given: Inputs,
     routes: Routes,
-    panels: int,
-    ticket: int,
+    run: int,
+    number: int,
     out: Floats,
     spill: Floats,
 ) -> None:
-    index, column, panel, weights = _find_panel(matrices, routes, panels, ticket)
-    matrix, start, stop = matrices[index], routes.runs[ticket // panels, 1], routes.runs[ticket // panels, 2]
+    index, column, panel, weights = _find_panel(matrices, routes.runs[run, 0], number)
+    matrix, start, stop = matrices[index], routes.runs[run, 1], routes.runs[run, 2]
     x, rounded, rotated = given
     inputs = address(x, 0), x.strides[0], FLOAT_CHUNK * x.strides[1]
     if matrix["quantized"]:
@@ -215,14 +218,14 @@ def _multiply_panel(
 
 @together
 def _multiply_tasks(
-    matrices: Matrices, given: Inputs, routes: Routes, out: Floats, counters: Tickets
+    matrices: Matrices, given: Inputs, routes: Routes, band: int, out: Floats, counters: Tickets
 ) -> None:
-    """A ticket is one panel for one run. They are cut into a stretch for each thread, with its own counter.
+    """A ticket is one panel for a band of runs. They are cut into a stretch for each thread, with a counter.
 
     So a thread reads one unbroken stream of weights, until it has finished and helps with the others.
     """
     spill, panels = np.empty((RUN_ROWS, PANEL), np.float32), _count_panels(matrices)
-    total, longest = panels * len(routes.runs), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"]
+    total, longest = panels * -(-len(routes.runs) // band), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"]
     stretches = len(counters) - 1
     arrival = take_ticket(counters[stretches])
     for turn in range(arrival, arrival + stretches):
@@ -234,7 +237,18 @@ def _multiply_tasks(
             first = start + take_tickets(counters[stretch], count)
             reached = min(first + count, stop)
             for ticket in range(first, reached):
-                _multiply_panel(matrices, given, routes, panels, ticket, out, spill)
+                own = ticket // panels * band
+                for run in range(own, min(own + band, len(routes.runs))):
+                    _multiply_panel(matrices, given, routes, run, ticket % panels, out, spill)
+
+
+@inner
+def _band(matrices: Matrices, x: Floats, routes: Routes) -> int:
+    """How many runs meet a panel while it is in the cache. Their inputs must stay there too."""
+    if not matrices[0]["rounder"] or not len(routes.runs) or routes.runs[0, 0] != routes.runs[-1, 0]:
+        return 1
+    bands = -(-len(routes.runs) // max(1, BAND_INPUTS // (RUN_ROWS * x.shape[1])))
+    return int(-(-len(routes.runs) // bands))
 
 
 @kernel
@@ -249,16 +263,16 @@ def multiply(matrices: Matrices, x: Floats, routes: Routes, out: Floats, threads
         rough |= matrices[index]["rough"] != 0
         if matrices[index]["rounder"]:
             rounder, rounded_bytes = matrices[index]["rounder"], matrices[index]["rounded_bytes"]
-    rounded = np.empty(
-        (-(-x.shape[1] // CHUNK), len(x) * quantized, CHUNK // BLOCK * INPUT_BLOCK_BYTES), np.uint8
-    )
+    rounded = _by_chunk(x, len(x) * quantized, CHUNK // BLOCK * INPUT_BLOCK_BYTES)
     if quantized:
         _quantize(row_threads(x, threads), len(x), (x, rough, rounded))
     rotated = rotate(rounder, rounded_bytes, x, routes.sources, threads) if rounder else rounded[:0]
     products = (len(out) + FETCH_ROWS * len(routes.runs)) * x.shape[1] * out.shape[1]
     threads = threads if products >= THREADED_PRODUCTS else 1
     counters = np.zeros((threads + 1, CACHE_LINE_BYTES // 8), np.int64)
-    _multiply_tasks(threads, (matrices, Inputs(x, rounded, rotated), routes, out, counters))
+    _multiply_tasks(
+        threads, (matrices, Inputs(x, rounded, rotated), routes, _band(matrices, x, routes), out, counters)
+    )
 
 
 @kernel

@@ -35,7 +35,7 @@ class Processor(NamedTuple):
     @property
     def adds_in_16_bits(self) -> bool:
         """AVX2 does. Other processors sum bytes' products straight into 32 bits."""
-        return self.has("avx2") and not self.has("avx512vnni")
+        return self.has("avx2") and not self.has("avx512vnni") and not self.amx
 
     def has(self, feature: str) -> bool:
         return f"+{feature}" in self.features.split(",")
@@ -94,6 +94,13 @@ class Code(ir.IRBuilder):  # type: ignore[misc]
         """Into the first-level cache, which measured 3 to 5% faster than the second. It cannot fault."""
         for line in range(offset_bytes, offset_bytes + size_bytes, CACHE_LINE_BYTES):
             self.intrinsic("prefetch.p0", ir.VoidType(), self.step(pointer, line), I32(0), I32(3), I32(1))
+
+    def read_ahead(self, ahead: Value, size_bytes: Value) -> None:
+        """Prefetch this much from the pointer in a variable, and move it on."""
+        start = self.read(ahead, 0, I8.as_pointer())
+        with self.loop(0, size_bytes, CACHE_LINE_BYTES) as offset:
+            self.prefetch(self.step(start, offset), 0, CACHE_LINE_BYTES)
+        self.write(ahead, 0, self.step(start, size_bytes))
 
     def splat(self, scalar: Value, lanes: int) -> Value:
         first = self.insert_element(Vector(scalar.type, lanes)(ir.Undefined), scalar, I32(0))

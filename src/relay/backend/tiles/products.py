@@ -198,13 +198,12 @@ def _reading_ahead(code: Code, chunk: _Chunk, this: _Pass, inputs: int, size_byt
     """A loop over pieces of the chunk. It asks memory for the next chunk, at an even pace over all passes."""
     share_bytes = code.udiv(code.add(code.mul(this.share, I64(size_bytes)), I64(_WHOLE - 1)), I64(_WHOLE))
     with code.loop(0, code.udiv(chunk.inputs, I64(inputs))) as index:
-        start = code.read(chunk.ahead, 0, I8.as_pointer())
         if size_bytes <= 2 * CACHE_LINE_BYTES:  # A loop would cost more than asking twice.
+            start = code.read(chunk.ahead, 0, I8.as_pointer())
             code.prefetch(start, 0, size_bytes * this.lanes // PANEL)
+            code.write(chunk.ahead, 0, code.step(start, share_bytes))
         else:
-            with code.loop(0, share_bytes, CACHE_LINE_BYTES) as offset:
-                code.prefetch(code.step(start, offset), 0, CACHE_LINE_BYTES)
-        code.write(chunk.ahead, 0, code.step(start, share_bytes))
+            code.read_ahead(chunk.ahead, share_bytes)
         yield index
 
 
@@ -287,6 +286,13 @@ class _Block:
             factors = code.zext(factors, Vector(I32, self._lanes))
             factors = code.lshr(factors, factors.type(4)) if nibble else code.and_(factors, factors.type(15))
         return code.sitofp(factors, Vector(F32, self._lanes))
+
+
+def unpack_block(code: Code, kind: str, weights: Value, index: Value) -> tuple[list[Value], list[Value]]:
+    """The levels of one of a chunk's blocks, by word, and its terms' scales."""
+    chunk = _Chunk(kind, _Shape(1, PANEL), weights, None, weights, None, None)
+    block = _Block(code, chunk, _Pass([], [], I64(0), PANEL, _Role.LONE, None), index)
+    return [*map(block.levels, range(BLOCK_WORDS))], [*map(block.scale, range(FORMATS[kind].terms))]
 
 
 def _block_values(code: Code, how: Format, shape: _Shape, block: _Block, xs: list[Value]) -> list[Value]:
