@@ -64,6 +64,7 @@ CONFIGS = {
     "llama": ("llama", {"tie_word_embeddings": True}),
     "llama3": ("llama", {"head_dim": 80, "rope_parameters": LLAMA3_ROPE}),
     "mistral": ("mistral", {"sliding_window": 23}),
+    "smollm3": ("smollm3", {"num_hidden_layers": 5, "pad_token_id": 0, "bos_token_id": 1, "eos_token_id": 2}),
     "qwen2": ("qwen2", {}),
     "qwen3": ("qwen3", {"head_dim": 16}),
     "qwen3_moe": ("qwen3_moe", EXPERTS | {"norm_topk_prob": True}),
@@ -82,7 +83,7 @@ CONFIGS = {
     "deepseek_v3": ("deepseek_v3", LATENT | DEEPSEEK),
 }
 # Those that are also tested as GGUF files. That format has no fields for the others' options.
-IN_GGUF = ["llama", "llama3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]
+IN_GGUF = ["llama", "llama3", "smollm3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]
 CONVERTED = Path(__file__).parent / "converted"  # By `experiments.converter_oracle`.
 CONVERTED_MODELS = [
     "qwen3_5",

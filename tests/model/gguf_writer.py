@@ -11,6 +11,7 @@ from relay.backend.synthetic import random_rows
 # By `model_type`: its name in `gguf.MODEL_ARCH`, and whether llama.cpp's converter permutes its Q and K.
 ARCHITECTURES = {
     "llama": ("LLAMA", True),
+    "smollm3": ("SMOLLM3", True),
     "qwen2": ("QWEN2", False),
     "qwen3": ("QWEN3", False),
     "qwen3_moe": ("QWEN3MOE", False),

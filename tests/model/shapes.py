@@ -22,7 +22,7 @@ PLAIN = Config(
 )
 # Between them, these use every option.
 CONFIGS = {
-    "biased": replace(PLAIN, qkv_bias=True, tied=False),
+    "biased": replace(PLAIN, qkv_bias=True, tied=False, unrotated_layers=(1,)),
     "experts": replace(PLAIN, qk_norm=True, key_heads=1, heads=8, head_width=32, experts=Experts(5, 2, True)),
     "windowed": replace(
         PLAIN,

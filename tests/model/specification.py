@@ -318,10 +318,9 @@ class Layer:
             else (config.rope, len(x))
         )
         q, k, v = (self._linear(f"attn_{name}", x).reshape(len(x), -1, config.head_width) for name in "qkv")
-        q, k = (
-            rotate(self._norm("attn_q_norm", q), config, rope),
-            rotate(self._norm("attn_k_norm", k), config, rope),
-        )
+        q, k = self._norm("attn_q_norm", q), self._norm("attn_k_norm", k)
+        if self._index not in config.unrotated_layers:
+            q, k = rotate(q, config, rope), rotate(k, config, rope)
         gates = sigmoid(self._linear("attn_gate", x)) if config.gated_attention else F32(1)
         return self._linear("attn_output", self._attend(q, k, v, reach).reshape(len(x), -1) * gates)
 

@@ -145,6 +145,7 @@ def _attention_weights(checkpoint: Checkpoint, layers: list[int], processor: Pro
         window_rotary=rotary(config, window.rope if window else config.rope).table,
         ones=np.ones(config.value_width, np.float32),
         windowed=np.array(windowed, bool),
+        rotated=np.array([layer not in config.unrotated_layers for layer in layers], bool),
         first_heads=_places(windowed) * config.key_heads,
         sinks=_vectors(checkpoint, layers, "attn_sinks.weight"),
         query_gains=_vectors(checkpoint, layers, f"attn_{'q_a' if config.latent else 'q'}_norm.weight"),

@@ -131,6 +131,7 @@ class Config(Struct, frozen=True, omit_defaults=True):
     window: SlidingWindow | None = None
     experts: Experts | None = None
     rotary_width: Few | None = None  # How much of each head is rotated, if not all.
+    unrotated_layers: tuple[Layer, ...] = ()  # Their attention knows nothing of positions.
     gated_attention: bool = False  # Attention's output is multiplied by a sigmoid of another projection.
     delta_net: DeltaNet | None = None
     recurrent_layers: tuple[Layer, ...] = ()  # These have `delta_net` in place of attention.

@@ -1,8 +1,8 @@
 """How a checkpoint is refused."""
 
 SUPPORTED = (
-    "Relay runs Llama, Mistral, Qwen2, Qwen3, Qwen3 MoE, Qwen3.5, Qwen3.5 MoE, Qwen3 Next, Gemma 3, "
-    "gpt-oss, GLM4 MoE (4.5 to 4.7), MiniMax-M2, DeepSeek V3 and Kimi K2 models, "
+    "Relay runs Llama, Mistral, SmolLM3, Qwen2, Qwen3, Qwen3 MoE, Qwen3.5, Qwen3.5 MoE, Qwen3 Next, "
+    "Gemma 3, gpt-oss, GLM4 MoE (4.5 to 4.7), MiniMax-M2, DeepSeek V3 and Kimi K2 models, "
     "from a Hugging Face folder of safetensors or a GGUF file"
 )
 

@@ -30,6 +30,7 @@ class AttentionWeights(NamedTuple):
     window_rotary: Floats
     ones: Floats  # As many as a latent has numbers.
     windowed: NDArray[np.bool_]
+    rotated: NDArray[np.bool_]
     first_heads: NDArray[np.int64]
     sinks: Floats
     query_gains: Floats
@@ -48,8 +49,9 @@ def store_keys(
         gains = weights.query_gains[layer] if normed < how.heads * width else weights.key_gains[layer]
         norm(own, normed, gains, weights.epsilon, own)
         normed += len(gains)
-    rotary = weights.window_rotary if weights.windowed[layer] else weights.rotary
-    rotate_heads(own, turned, width, rotary[position_of(cache, rows, row)])
+    if weights.rotated[layer]:
+        rotary = weights.window_rotary if weights.windowed[layer] else weights.rotary
+        rotate_heads(own, turned, width, rotary[position_of(cache, rows, row)])
     if how.piece:
         spread(own[how.heads * width : (turned + how.key_heads) * width], how.piece)
     for head in range(how.heads):

@@ -11,10 +11,12 @@ from relay.model.architectures.qwen2 import QWEN2
 from relay.model.architectures.qwen3 import QWEN3
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
 from relay.model.architectures.qwen35 import QWEN3_NEXT, QWEN35, QWEN35_MOE
+from relay.model.architectures.smollm3 import SMOLLM3
 from relay.model.errors import unsupported
 
 ARCHITECTURES = (
     LLAMA,
+    SMOLLM3,
     QWEN2,
     QWEN3,
     QWEN3_MOE,
