@@ -188,7 +188,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Users' files, and the Hub](users-files.md). A model's files are read as `transformers` reads them, and the Hub is asked
   first, for only the files that will be read.
 - [API keys change only by command](api-keys.md). No file can lose or revive one, and a change costs one shard of 256.
-- [Weights and limits](tenants.md). A weight of 4 buys four times the share of a full ring, but only 1.3 times the speed. One gateway arbitrates limits.
+- [Weights and limits](tenants.md). A weight of 4 buys four times the share of a full ring, but only 1.3 times the speed. One gateway judges each tenant's limits.
 - [A request starts only if its starting cost fits](starting-cost.md). So a limit holds for large prompts too, and a resume waits but is never too large.
 - [Bills that are only added up](bills.md). Each request is billed by itself, and no day is closed. Old accounts keep their lines, since no conversion could be exact.
 - [Usage that is counted once](usage.md). Each core's life has its own book, and a request joins its sums only if no other can know of it.

@@ -1,6 +1,6 @@
-"""A coordinator's side of tenants' limits.
+"""A coordinator's side of the limits of one shard of the tenants.
 
-All coordinators ask one gateway's agent, the *rate limiter*, so bursts are held too.
+About those, all coordinators ask one gateway's agent, their *rate limiter*, so bursts are held too.
 
 What must always hold: only a new request is ever refused, and a tenant with no limit waits for nothing. A new
 request waits for a rate limiter that is slow, or new. Only while that is lost does this coordinator hold its

@@ -126,7 +126,7 @@ class GatewayServices:
             longest,
             stray_file,
             salt=self._salt,
-            rate_limiter=self._rate_limiter.address,
+            rate_limiters=self._rate_limiter.addresses,
         )
 
     def on_refusal(self, caller: str, reason: str) -> None:

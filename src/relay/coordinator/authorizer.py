@@ -14,7 +14,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from relay.accounts.limits import Hold, Limits
+from relay.accounts.limit_shards import ShardedLimits
+from relay.accounts.limits import Hold
 from relay.accounts.open_requests import Accounts, Caller, MeteredStream
 from relay.coordinator.keys.api_keys import ApiKeys
 from relay.coordinator.rings import Rings
@@ -91,7 +92,7 @@ class ClusterAuthorizer:
         form_checker: ProcessPool,
         answer: Callable[[Ask, str | None], Awaitable[Answer]],
         accounts: Accounts,
-        tenants_limits: Limits,
+        tenants_limits: ShardedLimits,
         model_name: str,
         is_late: Callable[[], bool] = lambda: False,
     ) -> None:

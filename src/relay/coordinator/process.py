@@ -11,7 +11,7 @@ import structlog
 from msgspec.structs import replace
 from prometheus_client import CollectorRegistry, Histogram, ProcessCollector
 
-from relay.accounts.limits import Limits
+from relay.accounts.limit_shards import ShardedLimits
 from relay.accounts.open_requests import Accounts
 from relay.accounts.replicator import Replicator
 from relay.control.host import RealHost
@@ -47,8 +47,8 @@ async def run_coordinator(
     switchboard, registry, form_checker = Switchboard(host), CollectorRegistry(), open_form_checker()
     registry.register(PoolMetrics(pools))
     ProcessCollector(registry=registry)
-    tenants_limits = Limits(
-        word.ask_rate_limiter, lambda name: keys.of_cluster.tenant(name), lambda: word.access.rate_limiter
+    tenants_limits = ShardedLimits(
+        word.ask_rate_limiter, lambda name: keys.of_cluster.tenant(name), lambda: word.access.rate_limiters
     )
     replicator = Replicator(accounts.usage_log, host.credentials.gateways, word.tell_usage_logs)
     key_notices = KeyNotices(keys, registry)

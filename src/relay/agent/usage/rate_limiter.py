@@ -1,4 +1,4 @@
-"""An agent's rate limiter, and which gateway's the coordinators are to use."""
+"""An agent's rate limiter, and which gateways' the coordinators are to use."""
 
 import asyncio
 import time
@@ -13,14 +13,17 @@ class RateLimiter:
         self.limiter = Limiter(lambda name: gossiper.keys.tenant(name))
 
     @property
-    def address(self) -> str:
-        """The address of the first gateway, by name, of those that answer. Empty if that is this one.
+    def addresses(self) -> dict[str, str]:
+        """Of all that are to be used, by name. That of this gateway is empty.
 
-        Members of etcd are preferred, since every gateway soon notices the loss of one of those.
+        They are the members of etcd that answer, since every gateway soon notices the loss of one of those.
+        With none, there is one: the first gateway, by name, of those that answer.
         """
-        answering, own = self._gossiper.answering.items(), self._gossiper
-        others = ((not each.etcd.has_quorum, each.standing.name, address) for address, each in answering)
-        return min([(not own.etcd.has_quorum, own.name, ""), *others])[2]
+        own = self._gossiper
+        others = ((each.standing.name, address, each.etcd) for address, each in own.answering.items())
+        gateways = sorted([(own.name, "", own.etcd), *others], key=lambda each: each[0])
+        members = [each for each in gateways if each[2].has_quorum]
+        return {name: address for name, address, _ in members or gateways[:1]}
 
     async def run(self) -> None:
         """For ever."""

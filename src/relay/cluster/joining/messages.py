@@ -219,7 +219,8 @@ class Access(Struct, frozen=True):
     stray_file: str | None = None  # An `api-keys` in the state folder, which Relay does not read.
     keys: Offer = Offer()
     salt: bytes = b""  # The same on every gateway, and known to nobody else.
-    rate_limiter: str = ""  # The control server that holds tenants to their limits. Empty for its own.
+    # The control servers that hold tenants to their limits, by their machines' names. Its own is empty.
+    rate_limiters: dict[str, str] = {}
 
 
 class EtcdRejoin(Struct, frozen=True):

@@ -100,9 +100,9 @@ class AgentsWord:
         problem = access.problem if hashes == theirs.hashes else access.problem or held.problem
         return replace(access, problem=problem, keys=Offer(hashes))
 
-    async def ask_rate_limiter(self, call: Call) -> Ruling:
-        """Raises OSError."""
-        origin = self.access.rate_limiter and f"https://{self.access.rate_limiter}"
+    async def ask_rate_limiter(self, address: str, call: Call) -> Ruling:
+        """One of `access.rate_limiters`. Raises OSError."""
+        origin = address and f"https://{address}"
         try:
             reply = await self.http.post(f"{origin}/limits", content=msgspec.json.encode(call))
             return msgspec.json.decode(reply.raise_for_status().content, type=Ruling)
