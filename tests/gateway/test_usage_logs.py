@@ -203,10 +203,10 @@ def test_open_streams_counts_are_saved_without_their_lines_and_outlive_their_coo
             requests = [
                 stack.enter_context(accounts.metering(each, ACME, Tenant("acme"))).request for each in starts
             ]
-            accounts.on_told((each, Line(10, 0, 1)) for each in requests)
+            accounts.on_told([(each, Line(10, 0, 1)) for each in requests])
             await accounts.finish(math.inf)
             version = tail.version
-            accounts.on_told((each, Line(10, 0, 5)) for each in requests)
+            accounts.on_told([(each, Line(10, 0, 5)) for each in requests])
             changed = [row.name for _, row in tail.changed(version)]
             accounts.on_told([(requests[1], Line(10, 0, 3))])  # It came late.
         await save(accounts, Report(0, (), "", Label("a"), Line(10, 0, 4, is_final=True)))

@@ -6,7 +6,7 @@ What must always hold: a request joins its usage log's sums only if no other usa
 import asyncio
 import secrets
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
@@ -32,6 +32,7 @@ from relay.system.logs import USAGE_LOST
 AWAITED_S = 20.0  # A coordinator that is stopping waits no longer for the end of a request with no stream.
 ABANDONED_S = 600.0  # Longer than a slow reader takes. Its front is lost or has left us, so its line stays.
 SWEEP_EVERY_S = 5.0
+OUTPUTS_A_LINE = 200  # So many counts in the `outputs_row` cost as much to save as one line does.
 MAX_USERS_A_DAY = 20_000  # Without keys, clients name their own tenants. Later names are counted as...
 OTHER_USERS = "(other users)"
 
@@ -177,12 +178,12 @@ class Accounts:
                 if not request.streams and request.label.serial in self._open_requests:
                     self.write_record(request)
 
-    def on_told(self, lines: Iterable[tuple[OpenRequest, Line]]) -> None:
-        has_news = False
+    def on_told(self, lines: Sequence[tuple[OpenRequest, Line]]) -> None:
+        has_news, are_few = False, len(lines) * OUTPUTS_A_LINE < len(self._outputs)
         for request, line in lines:
             if not self._is_billed(request):
                 continue
-            if request.take_if_longer(line):
+            if not are_few and request.take_if_longer(line):
                 self._outputs[request.row_name], has_news = line.output_tokens, True
             else:
                 self.usage_log.put(request.take(line))

@@ -160,7 +160,7 @@ class ClusterAuthorizer:
             self._carried.on_generated(grant, start.committed)
 
     def on_told(self, lines: Iterable[tuple[_Admitted, Line]]) -> None:
-        self._accounts.on_told((admitted.metered.request, line) for admitted, line in lines)
+        self._accounts.on_told([(admitted.metered.request, line) for admitted, line in lines])
 
     async def on_report(self, front: Hello, report: Report) -> None:
         await self._accounts.on_report(report, self._caller_of(front, report))
