@@ -10,7 +10,7 @@ import secrets
 import signal
 import sys
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import cache, partial
@@ -160,7 +160,7 @@ class HollowMachine:
     def seeds(self) -> list[int]:
         return [stream.seed for stream in self._worker.hollow.streams.values()] if self._worker else []
 
-    def spawn(self, command: Sequence[str], _log: int, _environment: Mapping[str, str]) -> HollowWorker:
+    def spawn(self, command: Sequence[str], *_: object) -> HollowWorker:
         self._worker = HollowWorker(command, self._toy, self._pace)
         return self._worker
 
