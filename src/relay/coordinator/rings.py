@@ -336,10 +336,11 @@ class Rings:
         return longest > 0 and 0 < max(self.cache_slots, default=0) <= longest
 
     async def _ping(self) -> None:
+        monitor = self._placer.monitor
         while True:
-            for worker in self._placer.monitor.contacts:
+            for worker in monitor.to_ping(self._now_s()):
                 self._links.send(worker, wire.Ping(self._now_s()))
-            await asyncio.sleep(self._placer.timing.ping_s)
+            await asyncio.sleep(self._placer.timing.ping_s if monitor.is_watchful else HEARTBEAT_S)
 
     def _on_view(self, view: View) -> None:
         self.is_retired |= drain_key(self.membership.member.peer) in self.membership.snapshot.entries
@@ -368,7 +369,9 @@ class Rings:
             self.workers.on_echo(worker)
         elif isinstance(message, wire.Record):
             self.workers.on_record(worker, message)
-        elif not isinstance(message, wire.Heartbeat):
+        elif isinstance(message, wire.Heartbeat):
+            self._placer.monitor.on_heartbeat(worker, now_s)
+        else:
             raise ProtocolError(f"a gateway takes no {type(message).__name__}")
 
     def _on_link_lost(self, worker: Peer) -> None:

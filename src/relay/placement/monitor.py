@@ -1,5 +1,6 @@
 """Keeps every ring in its state, from what this gateway sees for itself, and tells the planner."""
 
+import math
 from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
@@ -9,7 +10,7 @@ from relay.placement.pings import Contact, detour_s, lateness_s
 from relay.placement.record import Ring
 from relay.placement.states import POLICIES, Policy, Seen, State
 from relay.placement.stragglers import remote_stages
-from relay.placement.timing import Timing
+from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.store.copies import Backup
 
 
@@ -41,6 +42,7 @@ class Monitor:
         self._timing, self._now_s = timing, 0.0
         self._is_loading: dict[Peer, bool] = {}  # Of every member.
         self._draining: set[Peer] = set()
+        self._watchful_until_s, self._is_alarmed = -math.inf, False
         self._hoped_s: dict[int, float] = {}  # By ring: when it was last open, or loading.
 
     @property
@@ -48,6 +50,32 @@ class Monitor:
         """Whom to keep a link to, the first stages first, with the plan to tell each."""
         leaders: dict[Peer, Plan | None] = {peer: ring.plan for peer, ring in self.by_first_stage.items()}
         return leaders | {peer: None for peer in self.contacts if peer not in leaders}
+
+    @property
+    def is_watchful(self) -> bool:
+        """Whether some ring has lately had a stream, or anything has been amiss."""
+        return self._now_s < self._watchful_until_s
+
+    def to_ping(self, now_s: float) -> list[Peer]:
+        """Call every `ping_s` while it is watchful, and otherwise at every heartbeat."""
+        quick_s = self._timing.ping_s - HEARTBEAT_S
+        pause_s = quick_s if self.is_watchful else self._timing.idle_ping_s - HEARTBEAT_S / 2
+        pause_s = 0 if self._is_alarmed else pause_s
+        contacts = self.contacts.items()
+        due = [p for p, each in contacts if now_s - each.pinged_s >= (pause_s if each.was_heard else quick_s)]
+        for peer in due:
+            self.contacts[peer].on_ping(now_s, is_alarm=self._is_alarmed)
+        self._is_alarmed = False
+        return due
+
+    def on_heartbeat(self, worker: Peer, now_s: float) -> None:
+        """Any but a first stage sends one only when it misses a neighbour."""
+        if worker not in self.by_first_stage:
+            self._watch(now_s, is_amiss=True)
+
+    def _watch(self, now_s: float, *, is_amiss: bool) -> None:
+        self._is_alarmed |= is_amiss and not self.is_watchful
+        self._watchful_until_s = now_s + self._timing.confirm_s
 
     def twin_of(self, ring: Ring) -> Ring | None:
         return None if ring.plan.twin is None else self.rings.get(ring.plan.twin)
@@ -101,6 +129,8 @@ class Monitor:
                 )
         by_age = sorted(self.rings.values(), key=lambda ring: ring.plan.generation)
         self.by_first_stage = {ring.first_stage: ring for ring in by_age}
+        for peer, contact in self.contacts.items():
+            contact.expect_heartbeats(peer in self.by_first_stage, now_s)
 
     def on_link_lost(self, worker: Peer, now_s: float) -> None:
         if (contact := self.contacts.get(worker)) and contact.was_heard:
@@ -121,6 +151,18 @@ class Monitor:
             if ring.is_open or self.is_loading(ring):
                 self._hoped_s[ring.number] = now_s
             self._judge(ring, [late_s.get(spec.worker, 0) for spec in ring.plan.stages])
+        if any(ring.placements or ring.status.sequences for ring in self.rings.values()):
+            self._watch(now_s, is_amiss=False)
+        elif self._is_anything_late(now_s):
+            self._watch(now_s, is_amiss=True)
+
+    def _is_anything_late(self, now_s: float) -> bool:
+        """The silence of a worker that has long been gone tells us nothing of the others."""
+        uneasy_s, lease_s = self._timing.uneasy_s, self._timing.lease_s
+        is_one_quiet = any(now_s - ring.answered_s > uneasy_s for ring in self.rings.values())
+        return is_one_quiet or any(
+            uneasy_s < each.silent_s(now_s) < lease_s for each in self.contacts.values()
+        )
 
     def _judge(self, ring: Ring, late_s: list[float]) -> None:
         """With a twin, moving the streams is an experiment: if load made a stage slow, that ends."""

@@ -1,17 +1,21 @@
-"""Which workers a gateway hears, which of them hear it, and how late their answers to its pings come."""
+"""Which workers a gateway hears, which of them hear it, and how late their answers to its pings come.
+
+Only a first stage is sure to speak unasked. Any other worker's silence counts from when an answer was due.
+"""
 
 import math
 from collections import deque
 from collections.abc import Iterable, Mapping
 
 from relay.cluster.plan import Peer
-from relay.placement.timing import Timing
+from relay.placement.timing import HEARTBEAT_S, Timing
 
 LEAST_DETOUR_S = 0.1  # A path that is slow by less is left alone, however short the trip.
 LONGEST_ROUND_TRIP_S = (
     0.5  # Half way round the Earth and back. The measure of a path with no other beside it.
 )
 _RECENT_ECHOES = 8
+_AWAITED_ECHOES = 16
 _FLUKES = 1  # So many of them may have met an outage or a lost packet. A worker that keeps pausing has more.
 
 
@@ -22,6 +26,10 @@ class Contact:
         self._timed_s = -math.inf
         self._round_trips_s: deque[float] = deque(maxlen=_RECENT_ECHOES)
         self._baseline: deque[tuple[float, float]] = deque()  # When each came, and its round trip.
+        self._awaited_s: deque[float] = deque()  # When the oldest unanswered pings were sent.
+        self._lead_s = HEARTBEAT_S  # How long before its echo was due it is taken to have fallen silent.
+        self._speaks_unasked = False
+        self.pinged_s = -math.inf
         self.was_heard = False  # On its present link.
         self.least_s = math.inf  # Its quickest echo of the last few seconds.
         # How much longer its echoes take than that, which shows pauses. A route that stays longer soon counts
@@ -29,15 +37,42 @@ class Contact:
         self.late_s = 0.0
 
     def silent_s(self, now_s: float) -> float:
-        return now_s - self._heard_s
+        if self._speaks_unasked:
+            return now_s - self._heard_s
+        return now_s - max(self._heard_s, self._due_s - self._lead_s) if self._awaited_s else 0
 
     def deaf_s(self, now_s: float) -> float:
         """How long it has answered no ping, if it went on sending. Unacknowledged, its link soon stops."""
-        return now_s - self._echoed_s - self._timing.ping_s / 2 if self.is_deaf else 0
+        return now_s - self._hearing_s if self.is_deaf else 0
 
     @property
     def is_deaf(self) -> bool:
-        return self._heard_s - self._echoed_s - self._timing.ping_s / 2 >= self._timing.unheard_s
+        return bool(self._awaited_s) and self._heard_s - self._hearing_s >= self._timing.unheard_s
+
+    @property
+    def _due_s(self) -> float:
+        """When the first of the awaited echoes should have come."""
+        return self._awaited_s[0] + (self.least_s if self._baseline else 0)
+
+    @property
+    def _hearing_s(self) -> float:
+        """Until about then it heard us."""
+        return max(self._echoed_s, self._due_s - self._timing.ping_s) + self._timing.ping_s / 2
+
+    def expect_heartbeats(self, are_expected: bool, now_s: float) -> None:
+        """A new first stage must first learn that it is one."""
+        if are_expected and not self._speaks_unasked and self.silent_s(now_s) < self._timing.unheard_s:
+            self._heard_s = max(self._heard_s, now_s + min(self.least_s, self._timing.unheard_s) / 2)
+            self._echoed_s = max(self._echoed_s, self._heard_s)
+        self._speaks_unasked = are_expected
+
+    def on_ping(self, now_s: float, *, is_alarm: bool) -> None:
+        """If an alarm's ping goes unanswered, the silence most likely began with the alarm's cause."""
+        if not self._awaited_s:
+            self._lead_s = self._timing.uneasy_s if is_alarm else HEARTBEAT_S
+        self.pinged_s = now_s
+        if len(self._awaited_s) < _AWAITED_ECHOES:
+            self._awaited_s.append(now_s)
 
     @property
     def is_timed(self) -> bool:
@@ -54,6 +89,9 @@ class Contact:
 
     def on_echo(self, sent_s: float, now_s: float) -> None:
         self._echoed_s = now_s
+        while self._awaited_s and self._awaited_s[0] <= sent_s:
+            self._awaited_s.popleft()
+            self._lead_s = HEARTBEAT_S
         if self._timed_s <= sent_s <= now_s:  # One at a time, so that an outage makes only one late.
             self._timed_s = now_s
             self._round_trips_s.append(now_s - sent_s)

@@ -25,6 +25,7 @@ class Timing:
     min_stream_speed: float = LiveOptions.min_stream_speed  # Tokens a second.
 
     ping_s: float = 0.23  # Out of step with heartbeats, and with anything that happens once a second.
+    idle_ping_s: float = 1.0  # While no ring has a stream, and nothing is amiss.
     min_timeout_s: float = 0.35  # No token is overdue sooner.
     retry_s: float = 0.5  # Before a stream that a ring has turned away asks again.
     straggle_s: float = 1.0  # A stage that is slow for this long loses its ring's streams.
@@ -44,6 +45,7 @@ class Timing:
     def __post_init__(self) -> None:
         # An idle ring's answers are reported as much as two heartbeats apart.
         assert 2 * HEARTBEAT_S < self.ping_s < self.min_timeout_s < self.retry_s < self.straggle_s
+        assert self.ping_s < self.idle_ping_s < self.first_contact_s
         # A stage that died is out of etcd before it could be trusted again.
         assert self.straggle_s < self.first_contact_s < self.confirm_s < self.lease_s < self.distrust_s
         assert self.confirm_s < self.reply_s < self.headers_s  # By then a silent ring is known to be down.
@@ -58,6 +60,11 @@ class Timing:
     def unheard_s(self) -> float:
         """A gateway notices a silence at first hand before any neighbour reports it."""
         return self.suspect_s / 2
+
+    @property
+    def uneasy_s(self) -> float:
+        """After such a silence, a gateway pings often and a stage speaks unasked, in time for `unheard_s`."""
+        return self.suspect_s / 3
 
     @property
     def queue_limit_s(self) -> float:

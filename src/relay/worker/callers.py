@@ -127,7 +127,8 @@ class Callers:
         if caller := self._by_number.get(number):
             caller.connection.refuse(ProtocolError(reason))
 
-    def heartbeat(self, now_s: float) -> None:
+    def heartbeat(self, now_s: float, *, to_gateways: bool) -> None:
+        """A gateway has a hundred workers, so most only answer its pings."""
         self._turns = 0
         for caller in self._by_number.values():
             silent_s = caller.timer.tick(now_s)
@@ -138,5 +139,5 @@ class Callers:
             caller.has_timed_out |= is_dead(caller.connection, silent_s)
             if is_deaf or caller.has_timed_out or name in self._host.removed():
                 caller.connection.abort()
-            else:
+            elif to_gateways or caller.held or caller.hello.role == "worker":
                 caller.send(HEARTBEAT)

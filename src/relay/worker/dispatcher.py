@@ -155,10 +155,12 @@ class Dispatcher:
         """Returns the suspicions to publish. Raises UnfitError."""
         self._watchdog.check(self.engine.task, self._expected_s(), now_s)
         self.links.heartbeat(now_s)
-        self.callers.heartbeat(now_s)
+        ours, detector = self._assignments.assignment, self._assignments.detector
+        suspicions, is_first = detector.tick(now_s), ours is not None and ours.stage == 0
+        self.callers.heartbeat(now_s, to_gateways=is_first or detector.is_uneasy)
         self._time_paths(now_s)
         self._throttle_pages()
-        return self._assignments.detector.tick(now_s)
+        return suspicions
 
     def _time_paths(self, now_s: float) -> None:
         if self._timed != self._paths.peers:

@@ -41,6 +41,11 @@ class FailureDetector:
         if timer := self._neighbours.get(peer):
             timer.hear(now_s)
 
+    @property
+    def is_uneasy(self) -> bool:
+        """Whether a neighbour is late. The fault may be that we are deaf, which only gateways can tell."""
+        return any(timer.seconds >= self._timing.uneasy_s for timer in self._neighbours.values())
+
     def tick(self, now_s: float) -> tuple[Suspicion, ...]:
         """Call at every heartbeat. Returns the suspicions to publish."""
         stalled = self._on_ring_link.tick(now_s) >= _STALLED_LINK * self._timing.suspect_s
