@@ -17,6 +17,9 @@ from relay.control.stopwatch import Stopwatch
 from relay.placement.monitor import Observation
 from relay.placement.timing import Timing
 
+FEW_MEMBERS = 32  # Among so few, naming the spares again at each arrival costs little.
+JOINING_PAUSE_S = 2.0
+
 
 class Outage:
     """While most workers are unheard, and for as long again, no single worker is blamed.
@@ -75,6 +78,7 @@ class Liveness:
         self._now_s = 0.0
         self._outage, self.hindsight = Outage(timing), Hindsight(timing)
         self._arrived_s: dict[Peer, float] = {}
+        self._most_members, self._grew_s = FEW_MEMBERS, -math.inf
         self._absent = Stopwatch[Peer]()
         self._draining = Stopwatch[Peer]()
         self._generations = Stopwatch[int]()
@@ -93,6 +97,8 @@ class Liveness:
         self._note_deaths(view, now_s)
         self.hindsight.observe(view, seen, now_s)
         self._view, self.seen, self._now_s = view, seen, now_s
+        if len(view.members) > self._most_members:
+            self._most_members, self._grew_s = len(view.members), now_s
         self._arrived_s = {m.peer: self._arrived_s.get(m.peer, now_s) for m in view.members.values()}
         workers = (member.peer for member in view.members.values() if member.role == "worker")
         self._live_sites = {peer.site for peer in workers if peer not in seen.unheard_s}
@@ -199,6 +205,11 @@ class Liveness:
         may_never_load = peer.name in self._died_loading_s
         is_unheard = peer in self.seen.unheard_s or peer in self.seen.unmet
         return is_unheard, may_never_load, blamed_s, self.live_culprits(peer.site) > 1 and not is_forgiven
+
+    @property
+    def is_growing(self) -> bool:
+        """Whether workers are still joining. A worker that keeps restarting is no growth."""
+        return self._now_s - self._grew_s < JOINING_PAUSE_S
 
     def present_for_s(self, peer: Peer) -> float:
         return self._now_s - self._arrived_s[peer]
