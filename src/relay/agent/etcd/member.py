@@ -9,6 +9,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import psutil
+
 from relay.agent.etcd.connection import EtcdConnection
 from relay.agent.etcd.rules import STUCK_S, EtcdRules, Situation, Step
 from relay.agent.etcd.tunnel import inner_url
@@ -25,6 +27,7 @@ from relay.control.stopwatch import Stopwatch
 from relay.system.disk import remove_digests
 
 TICK_S = 0.25
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 ROOM_BYTES = 150 * 10**6  # A member sets aside two files of 64 MB for its log.
 
 
@@ -34,6 +37,14 @@ def _free_bytes(folder: Path) -> int:
     with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
         file.write(b"room")
     return shutil.disk_usage(folder).free
+
+
+def boot_id() -> str:
+    """It changes whenever writes that were never synced may have been lost."""
+    try:
+        return BOOT_ID.read_text()
+    except OSError:
+        return str(psutil.boot_time())
 
 
 def place_for_etcd(folder: StateFolder) -> Path:
@@ -64,14 +75,16 @@ class EtcdMember:
         self._name = gossiper.name
         self._peer_url = inner_url(gossiper.roster.gateways[self._name].peer_url)
         self._rules, self._place = EtcdRules(self._name), folder.etcd
+        self._boot = boot_id()
         self._running: EtcdState | None = None
         self._learners = Stopwatch[str]()  # By id.
         self._readmitting = asyncio.Lock()
 
     @property
     def _disk(self) -> Path:
-        """A disk is of no use to a later etcd, or at another address."""
-        return self._place / hashlib.sha256(f"{self._token} {self._peer_url}".encode()).hexdigest()[:16]
+        """A disk is of no use to a later etcd, at another address, or after a reboot: none is synced."""
+        use = f"{self._token} {self._peer_url} {self._boot}"
+        return self._place / hashlib.sha256(use.encode()).hexdigest()[:16]
 
     @property
     def _token(self) -> str:
@@ -111,7 +124,7 @@ class EtcdMember:
                 child.cancel()
         finally:
             self._running = None
-            self._gossiper.etcd, self._gossiper.runs_etcd = EtcdState(stamp), False
+            self._gossiper.etcd = EtcdState(stamp)
 
     def _decide(self) -> Step:
         """What the others are told follows from the same look, so our stamp is a promise that is kept."""
@@ -121,7 +134,8 @@ class EtcdMember:
         names, is_level = sorted({*gateways, self._name}), self._gossiper.is_level
         seen = Situation(names, theirs, roster.etcd_stamp, self._running, has_disk, is_level)
         step = self._rules.decide(seen, now_s)
-        self._gossiper.etcd, self._gossiper.runs_etcd = self._rules.word(now_s), self._running is not None
+        self._gossiper.etcd = self._rules.word(now_s)
+        self._gossiper.has_a_member = has_disk or self._running is not None
         return step
 
     async def _prepare(self, step: Step) -> list[str] | None:

@@ -2,6 +2,7 @@
 
 Among a few gateways, each calls every other in every round. Among many, those with a member of etcd call all,
 as its rules need, and the rest mostly call those. So only five gateways' calls grow with the cluster.
+While etcd is down, so do those of the first five by name, which would found it afresh.
 """
 
 import asyncio
@@ -56,7 +57,7 @@ class Gossiper:
         self._digest = self.roster.digest()
         self._file_stamp: tuple[int, ...] = ()
         self.key_store = KeyStore(folder)
-        self.etcd, self.runs_etcd, self._must_hear_all = EtcdState(), False, True
+        self.etcd, self.has_a_member, self._must_hear_all = EtcdState(), False, True
         self._catching_up = catching_up
         # Where gateways that have all moved may be: this machine's token says so.
         self._leads = set(folder.worker.gateways()) - {each.address for each in self.roster.gateways.values()}
@@ -261,12 +262,16 @@ class Gossiper:
                 with suppress(OSError):  # It is saved as soon as the disk has room again.
                     self.merge(self.roster.homecoming(self.name) if self.is_level else Roster())
                 self._catching_up.on_round(self.roster)
-                has_deputy = any(each.has_quorum for each in self.etcd_states.values())
-                self._must_hear_all = self.runs_etcd or not has_deputy
+                self._must_hear_all = self.has_a_member or self._may_found_etcd()
                 for address in self._to_call():
                     if address not in calls or calls[address].done():
                         calls[address] = group.create_task(self._exchange(address))
                 await asyncio.sleep(EVERY_S)
+
+    def _may_found_etcd(self) -> bool:
+        has_deputy = any(each.has_quorum for each in self.etcd_states.values())
+        before_us = sum(each.standing.name < self.name for each in self.answering.values())
+        return not has_deputy and before_us < SEATS
 
     async def _keep_keys(self) -> None:
         """Apart from the rounds, which a slow disk must not hold up."""

@@ -66,6 +66,9 @@ def member_command(
         "heartbeat_interval": HEARTBEAT_MS,
         "election_timeout": ELECTION_MS,
         "auto_compaction_retention": "5m",
+        # A repair must not wait for a slow disk. What etcd holds is written again if it is lost, and whoever
+        # starts a member must not give it a disk from before a reboot, which may have forgotten its votes.
+        "unsafe_no_fsync": "true",
         "log_level": "error",  # It warns of every call that comes with a certificate.
         **tls,
         **{f"peer_{flag}": value for flag, value in tls.items()},
