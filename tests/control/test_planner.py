@@ -479,3 +479,15 @@ def test_a_version_that_a_lying_stage_brought_about_is_believed_by_a_later_gatew
     later.join(*FIRST, version_seen=plan.version)
 
     assert [each.version for each in later.decide()] == [2**50 + 2]
+
+
+def test_no_new_spare_is_named_until_many_workers_have_stopped_joining():
+    cluster = Cluster(each_city=10)
+    assert not any(spec.spare for spec in cluster.plans[0].stages)
+
+    for number in range(10, 14):
+        cluster.join(f"syd{number}")
+        assert cluster.decide(after_s=1) == []
+
+    assert len(cluster.decide(after_s=2)) == 1
+    assert all(spec.spare for spec in cluster.plans[0].stages)

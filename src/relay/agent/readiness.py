@@ -19,7 +19,7 @@ from relay.gateway.own_key import OwnKey
 from relay.gateway.status import Status
 from relay.transport.http_client import AsyncClient
 
-EVERY_S = 0.25
+EVERY_S, WHILE_SERVING_S = 0.25, 1.0
 TIMEOUT_S = 5.0
 MAX_ANSWER_CHARS = 200  # Of etcd's, in the terminal.
 GRACE_S = 3.0  # Before a member of etcd that is starting is reported as missing.
@@ -56,7 +56,7 @@ class Readiness:
                 ):
                     problem = self._about_etcd(failure)
                 self.problem = problem
-                await asyncio.sleep(EVERY_S)
+                await asyncio.sleep(EVERY_S if problem else WHILE_SERVING_S)
 
     async def _ask_gateway(self, http: httpx.AsyncClient) -> str | None:
         try:

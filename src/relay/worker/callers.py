@@ -29,12 +29,14 @@ class Caller:
     timer: HeartbeatTimer
     held: list[bytes] = field(default_factory=list)  # Frames that will leave with the next.
     has_timed_out: bool = False
+    has_been_sent_any: bool = False  # Since the last heartbeat.
 
     def send(self, frame: bytes, *, hold: bool = False) -> None:
         self.held.append(frame)
         if not hold:
             frames, self.held = self.held, []
             self.connection.send_together(frames)
+            self.has_been_sent_any = True
 
 
 class Callers:
@@ -139,5 +141,8 @@ class Callers:
             caller.has_timed_out |= is_dead(caller.connection, silent_s)
             if is_deaf or caller.has_timed_out or name in self._host.removed():
                 caller.connection.abort()
-            elif to_gateways or caller.held or caller.hello.role == "worker":
+            elif (
+                caller.held or caller.hello.role == "worker" or (to_gateways and not caller.has_been_sent_any)
+            ):
                 caller.send(HEARTBEAT)
+            caller.has_been_sent_any = False

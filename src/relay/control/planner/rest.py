@@ -6,6 +6,7 @@ from relay.placement.monitor import Observation
 # Some changes wait for a time that began with the last change, and none may be later than this share of that.
 LATENESS = 0.02
 LONGEST_S = 5.0
+LEAST_PER_RING_S = 0.04  # A decision takes about a hundredth of this.
 
 
 class Rest:
@@ -19,7 +20,8 @@ class Rest:
             self._known, self._since_s = known, now_s
         elif now_s < self._until_s:
             return True
-        self._until_s = now_s + min(LATENESS * (now_s - self._since_s), LONGEST_S)
+        least_s = LEAST_PER_RING_S * len(view.plans)
+        self._until_s = now_s + min(max(LATENESS * (now_s - self._since_s), least_s), LONGEST_S)
         return False
 
     def end(self) -> None:
