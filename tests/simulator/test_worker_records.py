@@ -3,9 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from relay.cluster.plan import Member, Peer
 from relay.control import keys
 from relay.control.membership import LEASE_S
+from relay.control.wire import Record
+from relay.control.worker_records import MAX_LIVES, WorkerRecords
 from relay.coordinator.workers import WRITE_EVERY_S
+from relay.placement.timing import Timing
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
 from tools.simulator.etcd import ETCD
@@ -144,6 +148,16 @@ def test_of_two_lives_under_one_name_the_later_counts_until_it_has_gone():
     sim.crash(SPARE)
     sim.workers[SPARE], sim.network.listeners[SPARE] = earlier, listener
     sim.run_until(lambda: counts(earlier), limit_s=2 * LEASE_S)
+
+
+def test_a_coordinator_remembers_only_a_few_lives_under_one_name():
+    member = Member(Peer(SPARE, 0, "perth", SPARE), "worker", 0, "")
+    records = WorkerRecords(Peer("gateway", 0, "sydney", ""), Timing())
+    for number in range(100):
+        life = replace(member, peer=replace(member.peer, incarnation=number))
+        records.take(Record(life, "pool", serial=0), now_s=number / 100)
+
+    assert [peer.incarnation for peer in records.peers] == list(range(100 - MAX_LIVES, 100))
 
 
 def test_a_worker_with_other_weights_refuses_to_join():

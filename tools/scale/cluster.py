@@ -124,10 +124,9 @@ class HollowCluster:
         return serving, len({node.name for node in status.nodes if node.role in ("stage", "spare")})
 
     def lapses(self) -> int:
-        """Of workers' and coordinators' leases, so far."""
-        logs = [folder.with_suffix(".log") for folder in self.hosts]
-        logs += [each.folder.logs / "gateway.log" for each in self.gateways]
-        return sum(log.read_text().count("lease lapsed") for log in logs)
+        """How many times a coordinator's lease has lapsed, or a worker has been given up."""
+        logs = [(each.folder.logs / "gateway.log").read_text() for each in self.gateways]
+        return sum(log.count("lease lapsed") + log.count("worker given up") for log in logs)
 
     def prepare_loss(self, what: Loss) -> Callable[[], Lost]:
         """Choosing takes a moment, so it is done beforehand."""

@@ -29,6 +29,7 @@ SLOW_JOIN_WAIT_S = 300.0  # For an etcd that is there, but is swamped or has no 
 MAX_JOIN_PAUSE_S = 5.0
 LEAVE_WAIT_S = 1.0
 LOOK_EVERY_S = 20.0  # A record goes with the lease of its last writer, which may be a copy of this node.
+REFRESH_EVERY_S = 0.04  # Each view costs a decision, so no worker may cause them faster.
 SHOW_WAIT_S = 1.0  # For a watch to bring what a write has changed.
 OUTLIVE_S = 2 * LEASE_S  # A record that is still there after this long has a live owner.
 
@@ -156,6 +157,7 @@ class Membership:
         while True:
             await self._is_stale.wait()
             self._show(self.snapshot)
+            await asyncio.sleep(REFRESH_EVERY_S)
 
     async def _keep_lease(self) -> None:
         backoff = Backoff(RETRY_S, RENEW_EVERY_S)

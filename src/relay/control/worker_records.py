@@ -16,6 +16,8 @@ from relay.control.keys import Registration
 from relay.control.wire import Record
 from relay.placement.timing import Timing
 
+MAX_LIVES = 4  # That are remembered under one name.
+
 Life = tuple[str, int]  # A name and an incarnation.
 
 
@@ -44,6 +46,10 @@ class WorkerRecords:
     def take(self, record: Record, now_s: float) -> bool:
         """Whether it says anything new."""
         life = life_of(record.member.peer)
+        if life not in self._heard:
+            namesakes = sorted((each.at_s, key) for key, each in self._heard.items() if key[0] == life[0])
+            for _, key in namesakes[: 1 - MAX_LIVES]:
+                del self._heard[key]
         heard = self._heard.setdefault(life, _Heard(record, now_s - record.age_s, now_s))
         is_new = heard.record is record or heard.record.serial < record.serial
         heard.record, heard.at_s = record if is_new else heard.record, now_s
@@ -68,7 +74,7 @@ class WorkerRecords:
         due: dict[str, Registration | None] = {}
         for name in sorted(workers.keys() | ours.keys()):
             entry, own = workers.get(name), ours.get(name)
-            if entry and self._has_left(entry):
+            if entry and self.has_left(entry.member.peer):
                 due[name] = own
             elif entry and entry.sponsor in others:
                 continue
@@ -89,8 +95,8 @@ class WorkerRecords:
             if now_s - heard.at_s < self._timing.lease_s and not (record := heard.record).has_left:
                 yield Registration(record.member, serial=record.serial, sponsor=self._me.incarnation)
 
-    def _has_left(self, entry: Registration) -> bool:
-        heard = self._heard.get(life_of(entry.member.peer))
+    def has_left(self, peer: Peer) -> bool:
+        heard = self._heard.get(life_of(peer))
         return heard is not None and heard.record.has_left
 
     def _is_given_up(self, entry: Registration, now_s: float) -> bool:

@@ -5,12 +5,13 @@ it is sent only what changes. So an idle cell sends nothing here, and writes not
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import islice
 from typing import NamedTuple, cast
 
+import structlog
 from msgspec.structs import replace
 
 from relay.cluster.plan import Member, Peer, Plan
@@ -27,6 +28,8 @@ from relay.transport.connection import Connection
 
 WRITE_EVERY_S = 0.2  # So etcd's load has a bound, however many workers change, and however often.
 MAX_WRITES = 64  # In one transaction. Of the largest records, etcd takes hardly more.
+
+log = structlog.get_logger()
 
 
 class _Told(NamedTuple):
@@ -126,11 +129,17 @@ class Workers:
             connection.abort()
 
     async def _correct_etcd(self) -> None:
-        seen = self._membership.snapshot
+        seen, members = self._membership.snapshot, self._membership.view.members
         due = self._records.corrections(keys.registrations(seen), self._now_s())
         if due := dict(islice(due.items(), MAX_WRITES)):
             with suppress(EtcdError):  # `problem` tells the operator.
                 await self._membership.swap(seen, due)
+                self._report([name for name, record in due.items() if record is None], members)
+
+    def _report(self, deleted: list[str], members: Mapping[str, Member]) -> None:
+        for name in deleted:
+            if not self._records.has_left(members[name].peer):
+                log.warning("worker given up", worker=name)
 
 
 def record_in(frame: bytes) -> wire.Record:

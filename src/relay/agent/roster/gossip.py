@@ -10,7 +10,7 @@ import itertools
 import math
 import random
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from contextlib import suppress
 from typing import NamedTuple
 
@@ -58,6 +58,8 @@ class Gossiper:
         self._file_stamp: tuple[int, ...] = ()
         self.key_store = KeyStore(folder)
         self.etcd, self.has_a_member, self._must_hear_all = EtcdState(), False, True
+        self._seats: Set[str] = frozenset()  # Who runs etcd, or would found it afresh. All call these often.
+        self._called_s: dict[str, float] = {}  # By address.
         self._catching_up = catching_up
         # Where gateways that have all moved may be: this machine's token says so.
         self._leads = set(folder.worker.gateways()) - {each.address for each in self.roster.gateways.values()}
@@ -262,16 +264,21 @@ class Gossiper:
                 with suppress(OSError):  # It is saved as soon as the disk has room again.
                     self.merge(self.roster.homecoming(self.name) if self.is_level else Roster())
                 self._catching_up.on_round(self.roster)
-                self._must_hear_all = self.has_a_member or self._may_found_etcd()
+                self._find_seats()
                 for address in self._to_call():
                     if address not in calls or calls[address].done():
+                        self._called_s[address] = time.monotonic()
                         calls[address] = group.create_task(self._exchange(address))
                 await asyncio.sleep(EVERY_S)
 
-    def _may_found_etcd(self) -> bool:
-        has_deputy = any(each.has_quorum for each in self.etcd_states.values())
-        before_us = sum(each.standing.name < self.name for each in self.answering.values())
-        return not has_deputy and before_us < SEATS
+    def _find_seats(self) -> None:
+        words = (*self.etcd_states.values(), self.etcd)
+        if seats := {name for each in words if each.has_quorum for name in (*each.members, *each.seated)}:
+            self._seats, founders = seats, []
+        else:
+            founders = sorted([self.name, *(each.standing.name for each in self.answering.values())])[:SEATS]
+            self._seats = {*self._seats, *founders}
+        self._must_hear_all = self.has_a_member or self.name in founders
 
     async def _keep_keys(self) -> None:
         """Apart from the rounds, which a slow disk must not hold up."""
@@ -303,14 +310,19 @@ class Gossiper:
         ]
 
     def _is_due(self, address: str) -> bool:
-        last = self._heard.get(address)
-        return not last or time.monotonic() + EVERY_S >= last.at_s + last.jitter * self._pause_s(last.gossip)
+        """One that has fallen silent is called no more often than when it answered."""
+        if not (last := self._heard.get(address)):
+            return True
+        is_late = last.until_s < (now_s := time.monotonic())
+        since_s = self._called_s.get(address, last.at_s) if is_late else last.at_s
+        return now_s + EVERY_S >= since_s + last.jitter * self._pause_s(last.gossip)
 
     def _pause_s(self, theirs: Gossip) -> float:
         """The longest until our next call."""
         if (gateways := len(self.roster.current_gateways)) <= SEATS:
             return EVERY_S
-        return AMONG_MANY_S if self._must_hear_all or theirs.etcd.has_quorum else gateways * EVERY_S / 2
+        is_seated = theirs.etcd.has_quorum or theirs.standing.name in self._seats
+        return AMONG_MANY_S if self._must_hear_all or is_seated else gateways * EVERY_S / 2
 
     async def _ask(self, address: str, ours: Gossip) -> Gossip:
         """Raises as `ControlServers` does."""
