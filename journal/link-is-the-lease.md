@@ -41,3 +41,29 @@ None of these was built.
 
 A repair also replaces the ring's other workers whose whole city is unheard. With the gateway's links dropping for 0.6 s in every 1.8 s, a repair fell in one of those gaps, and moved a healthy stage.
 We first excused cities during an outage, which changed nothing: the nearest city goes quiet before most workers do. Now such a city must have been quiet for about as long as the ring has been broken, or for `--suspect-after-s`.
+
+## Pings
+
+Every worker sent each gateway ten heartbeats a second, and was pinged four times. Now only a first stage speaks unasked, and not in a tenth of a second in which it has sent something else.
+Any other worker's silence counts from when its echo was due. Two things needed more than that:
+
+- **A deaf stage** accuses both neighbours, and a gateway must know by then that it hears nothing. So a stage that has missed a neighbour for a third of `--suspect-after-s` sends heartbeats too.
+- **A lost city's spare** must be known to be lost when the suspicion arrives. With one ping a second it was not, and was tried first. So that same heartbeat has the gateway ping everyone,
+  and a worker that misses this ping counts as silent since the alarm's cause. A cell that has any stream is pinged four times a second throughout, which also keeps stragglers' echoes as they were.
+
+## Spares, and a planner's own write
+
+Among more than 32 members, no stage gets a new spare until none has joined for 2 s. A planner that has committed waits for its watch to show the outcome.
+A cell of 100 hollow workers formed with 97 proposals, where it had taken 261. The two were not measured apart.
+
+## etcd's disk
+
+With each sync of the only gateway's disk taking 2 s, a lost stage was not replaced for as long as that lasted. etcd now runs with `--unsafe-no-fsync`, and the same run had no token for 2.7 s.
+A member that forgot a vote or an entry must not go on as if it had not, so its folder's name includes the kernel's boot id. After a reboot it has no disk, and joins as a learner.
+A folder in memory would do the same, but a container has 64 MB of that, and etcd needs 150.
+
+## Gossip
+
+A gateway that heard of no quorum called all the others each 1.5 s, so an outage of etcd made gossip grow as the square of the gateways, just when they were short of time.
+Now only the members and the first five by name do that. A silent gateway is called no more often than when it answered.
+**The five members still call everyone,** since a member is open only while most gateways have lately had its stamp. That is 18 calls a second at 28 gateways, and as many in return.

@@ -65,13 +65,13 @@ def test_after_a_reboot_a_member_does_not_start_from_its_disk(tmp_path: Path, mo
 
         async def run(command: list[str]) -> None:
             flags.update(word.split("=", 1) for word in command[1:])
-            (log := Path(flags["--data-dir"], "member/wal/0.wal")).parent.mkdir(parents=True, exist_ok=True)
-            log.touch()
             raise InterruptedError
 
         gossiper.merge = merge
         with suppress(ExceptionGroup):
             asyncio.run(member.EtcdMember(folder, gossiper, Mock(), Mock(), Mock(run=run), "", "").run())
+        (log := Path(flags["--data-dir"], "member/wal/0.wal")).parent.mkdir(parents=True, exist_ok=True)
+        log.touch()
         return flags["--initial-cluster-state"]
 
     stamps = [1]
