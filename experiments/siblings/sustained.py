@@ -39,7 +39,7 @@ from tools.simulator.models import timeless_constraints, toy_checkpoint
 
 HOPS_MS, LAYERS, SYSTEM_TOKENS = (22, 52, 62, 32), 6, 4000
 TENANTS = {"chat": 40, "agents": 4}
-RAMP_S, SETTLING_S, SECONDS = 30, 10, 60
+RAMP_S, SETTLING_S, SECONDS = 50, 10, 60
 PYTHON = Cost(0.001, 25e-6)  # At each stage. The first takes twice that while it speculates.
 NOISE = 0.08  # Of a step's time.
 
@@ -57,7 +57,7 @@ class Machine:
     # The output matrix, and the 135M's layers and its readout: their fetch and their row, over the stage's.
     sampler: tuple[float, float] = (0.28, 0.26)
     sibling: tuple[float, float] = (0.45, 0.38)
-    readout: tuple[float, float] = (0.08, 0.1)
+    readout: tuple[float, float] = (0.04, 0.045)
     sibling_cache: float = 0.47
 
     def products_s(self, rows: int, shares: tuple[float, float] = (1, 1)) -> float:
@@ -70,7 +70,7 @@ class Machine:
 MACHINES = {
     "q8": Machine(0.013, 0.00062, 1.5e-6, 0.15e-6),
     "int8": Machine(0.012, 0.00038, 0.8e-6, 0.15e-6, shares_prefix=True),
-    "avx2": Machine(0.015, 0.0012, 0.95e-6, 0.25e-6, shares_prefix=True),
+    "avx2": Machine(0.015, 0.00087, 0.95e-6, 0.25e-6, shares_prefix=True),
 }
 
 
@@ -83,7 +83,9 @@ def _windows(rows) -> list[tuple[int, int, int]]:
 class TimedLayers(Played):
     vocabulary, row_bytes = 49152, 4096
 
-    def __init__(self, traces: list[Trace], count: int, machine: Machine, clock: Clock, python: float) -> None:
+    def __init__(
+        self, traces: list[Trace], count: int, machine: Machine, clock: Clock, python: float
+    ) -> None:
         super().__init__(traces)
         self.count, self._machine, self._clock, self._python = count, machine, clock, python
         self._cached, self._prefixes, self._random = set(), [], np.random.default_rng(0)
@@ -136,7 +138,7 @@ class TimedSibling(TrainedDrafter):
         shortlist, handles = SimpleNamespace(admit=lambda *_: None), itertools.count()
         self._network = SimpleNamespace(is_head=False, layers=Played([]), shortlist=shortlist, run=run)
         self._network.layers.open = lambda *_: (next(handles), 0)
-        self.draft_share, self.levels_ahead = 1.9, MAX_LEVELS_AHEAD
+        self.draft_share, self.levels_ahead = 1.72, MAX_LEVELS_AHEAD
         self._paths, self._played = PathCache(self._network, self.draft_share), PlayedDrafter(traces, 0, 0)
         self._machine, self._clock, self.busy_s = machine, clock, 0.0
 
@@ -222,6 +224,7 @@ class SustainedRing(TimedRing):
             "median": np.median(speeds),
             "slowest": np.percentile(speeds, 1),
             "total": tokens / SECONDS,
+            "usual_first_s": np.mean(waits or [0]),
             "first_s": np.percentile(waits or [0], 99),
             "drafted": rise["accepted"] / rise["committed"],
             "rows": 1 + (rise["drafts"] - rise["accepted"]) / rise["committed"],

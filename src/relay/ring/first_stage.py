@@ -46,7 +46,7 @@ class FirstStage:
         now_s: float,
         stopwatch: Stopwatch = timeless,
     ) -> None:
-        self._ring, self._generation, self._cache = ring, generation, cache
+        self._ring, self._generation, self._cache, self._stopwatch = ring, generation, cache, stopwatch
         self._scheduler = Scheduler(cache, costs, capacity_pages, speculation, constraints, now_s, stopwatch)
         self._speculator = self._scheduler.speculator
         self.constraint_of = self._speculator.constraint_of
@@ -68,7 +68,12 @@ class FirstStage:
 
     def use_drafter(self, drafter: Drafter | None) -> None:
         """Switch drafters from the next step on. Drafts in flight stay valid."""
-        self._runner = ModelRunner(self._cache, drafter if self._speculator.takes_drafter else None)
+        self._runner = ModelRunner(
+            self._cache,
+            drafter if self._speculator.takes_drafter else None,
+            self._stopwatch,
+            self._speculator.on_pass,
+        )
         self._speculator.use_drafter(drafter, self._runner.draft_ahead)
 
     @property

@@ -68,6 +68,7 @@ class Cost(Struct, frozen=True, array_like=True):
     step_s: Seconds
     row_s: Seconds
     far_slot_s: Seconds = 0  # Attention's extra cost to a row, for each slot of context past `NEAR_SLOTS`.
+    read_slot_s: Seconds = 0  # For each slot of KV cache that a step reads, which all a window's rows share.
 
     def of(self, rows: float) -> float:
         return self.step_s + rows * self.row_s

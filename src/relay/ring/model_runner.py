@@ -1,17 +1,18 @@
 """Runs the first stage's layers, and its drafter, over a step that the scheduler has decided."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
 import numpy as np
 
 from relay.backend.feedback import decode_taps
-from relay.backend.interface import Ints, Rows
+from relay.backend.interface import Draw, Floats, Ints, Rows
 from relay.ring.messages import Verdicts
+from relay.ring.meters.timer import Stopwatch
 from relay.ring.scheduler import StepPlan
 from relay.ring.stage_cache import StageCache, StepOutput, StepRows, pick
-from relay.speculation.interface import Candidates, Drafter, Feedback, Path
+from relay.speculation.interface import Candidates, Drafter, Feedback, Hints, Path
 from relay.speculation.tree.queries import Queries
 from relay.speculation.windows import Window
 
@@ -24,8 +25,15 @@ class StepResult(NamedTuple):
 
 
 class ModelRunner:
-    def __init__(self, cache: StageCache, drafter: Drafter | None) -> None:
-        self._cache, self._drafter = cache, drafter
+    def __init__(
+        self,
+        cache: StageCache,
+        drafter: Drafter | None,
+        stopwatch: Stopwatch,
+        on_pass: Callable[[int, float], None],
+    ) -> None:
+        """`on_pass` is told the rows and seconds of each pass of the drafter."""
+        self._cache, self._drafter, self._stopwatch, self._on_pass = cache, drafter, stopwatch, on_pass
         self.drafted_ahead = 0  # Rows, for the speculation budget and the testbed's modelled cost.
 
     def execute(self, plan: StepPlan) -> StepResult:
@@ -71,19 +79,22 @@ class ModelRunner:
             return None
         at = _rows_of(queries, plan.windows)
         hints = queries.hints._replace(get_paths=drafting.get_paths, reading_budget=drafting.reading_budget)
-        candidates = drafter.draft(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
-        assert len(candidates.tokens) == len(candidates.probabilities) == len(at), drafter.description
-        return _within_vocabulary(candidates, self._cache.layers.vocabulary)
+        return self._pass(pick(ran.rows, at), tokens[at], ran.outputs[at], hints, queries.draws)
 
     def draft_ahead(self, queries: Queries, paths: list[Path], reading_budget: float) -> Candidates:
         """Answer queries about rows that the layers have yet to run. See `Drafter.levels_ahead`."""
-        assert self._drafter
         none = np.empty(0, np.int32)
         hints = queries.hints._replace(get_paths=paths.copy, reading_budget=reading_budget)
-        found = self._drafter.draft(
-            Rows(none, none, none), none, np.empty(0, np.float32), hints, queries.draws
-        )
+        found = self._pass(Rows(none, none, none), none, np.empty(0, np.float32), hints, queries.draws)
         self.drafted_ahead += len(paths) + found.extra_rows
+        return found
+
+    def _pass(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: list[Draw]) -> Candidates:
+        assert self._drafter
+        began_s = self._stopwatch()
+        found = self._drafter.draft(rows, tokens, states, hints, draws)
+        assert len(found.tokens) == len(found.probabilities) == len(draws), self._drafter.description
+        self._on_pass(max(len(draws) + found.extra_rows, 1), self._stopwatch() - began_s)
         return _within_vocabulary(found, self._cache.layers.vocabulary)
 
     def absorb(self, verdicts: Verdicts, texts: Sequence[Sequence[int] | None]) -> None:

@@ -47,7 +47,6 @@ from relay.ring.scheduling.waiting_queue import WaitingQueue
 from relay.ring.sequence import Sequence
 from relay.ring.stage_cache import StageCache
 from relay.speculation.config import SpeculationConfig
-from relay.speculation.row_weight import NEAR_SLOTS, row_weight
 from relay.speculation.windows import Halt, Verdict, Window
 
 _MAX_SCORE_ROWS = 2**30  # So that a status can carry the count.
@@ -265,18 +264,23 @@ class Scheduler:
         elif self.queue.rows > self.step_rows and not budget.links_are_slowest:
             room = self.step_rows  # Throughput is what counts, and half steps would pay twice the fixed cost.
         committed, left = self.queue.take(
-            room, self._share(now_s), budget.far_share, self._may_begin, now_s, budget.score_weight
+            room,
+            self._share(now_s),
+            budget.far_share,
+            self._may_begin,
+            now_s,
+            budget.score_weight,
+            budget.read_share,
         )
         scored = sum([count for sequence, count in committed.items() if sequence.is_scoring])
         rows = {sequence.number: count for sequence, count in committed.items()}
+        needed = budget.weigh([(sequence.slots, count) for sequence, count in committed.items()])
         drafting = self.speculator.plan(rows, room, int(left), len(self.fetching), now_s)
         windows, noted = self._cut_windows(rows, drafting, now_s)
         if not windows:
             return None
-        self._charge(windows, scored, now_s)
-        budget.needed_rows.add(
-            sum(rows.values()) * budget.last_row_weight + scored * budget.score_weight, now_s
-        )
+        budget.on_windows([(window.start, len(window.tokens)) for window in windows], scored, now_s)
+        budget.needed_rows.add(needed + scored * budget.score_weight, now_s)
         self.speculator.on_step(windows, rows, drafting, now_s)
         return StepPlan(windows, noted, drafting, is_scored=scored > 0)
 
@@ -330,13 +334,6 @@ class Scheduler:
         leader = next((each for each in in_this_step if share_a_page(sequence, each, held)), None)
         pages = self._cache.layers.reachable(keys, set(leader.keys()).__contains__) if leader else 0
         return pages * PAGE_SLOTS <= held
-
-    def _charge(self, windows: tuple[Window, ...], scored_rows: int, now_s: float) -> None:
-        budget, rows = self.budget, sum([len(window.tokens) for window in windows])
-        far = [window for window in windows if window.start > NEAR_SLOTS]
-        weighed_rows = rows + sum([len(w.tokens) * (row_weight(w.start, budget.far_share) - 1) for w in far])
-        budget.last_row_weight = weighed_rows / rows
-        budget.on_step(weighed_rows + scored_rows * budget.score_weight, now_s)
 
     def _cut_windows(
         self, rows: dict[int, int], drafting: Drafting, now_s: float

@@ -16,6 +16,7 @@ from relay.ring.scheduling.token_budget import TokenBudget
 
 _SPAN_S = 0.5
 _FALLING_BLEND, _RISING_BLEND = 0.1, 0.003  # Drafts also cost time that nobody reports, as if on the wire.
+_FULL_POWER = 4  # Queues begin only as a ring is nearly full.
 _ROUNDS = 6  # Of the search for an ideal step's rows. Stopping early errs on the low side too.
 
 
@@ -44,11 +45,12 @@ class DraftDelay:
         self._quickest = math.inf, 0.0  # The shortest trip so far, and its time on the wire.
         self._ideal_s = 0.0
         self._share = self._most_s = 0.0  # What drafts add: a share of the time in stages, up to a limit.
+        self._full_share = 0.0  # Or on a full ring, this share of the whole time.
 
     def plain_s(self, token_s: float) -> float:
         """For a token that took this long to go round, having waited for its step."""
         added_s = min(self._share * max(token_s - self._wire_s, 0), self._most_s) + self._links_added_s
-        return min(max(self._ideal_s, token_s - added_s), token_s)
+        return min(max(self._ideal_s, token_s - max(added_s, self._full_share * token_s)), token_s)
 
     def on_end(self, plain_end_s: float) -> None:
         """With speculation off, the stream would have loaded the ring until then."""
@@ -127,8 +129,10 @@ class DraftDelay:
         beside_s = steps and (drafts - in_place) / steps * budget.all_links_row_s
         self._links_added_s = min(link_share * self._links_s + beside_s, self._links_s)
         if not (drafting and steps):
-            self._share = self._most_s = 0
+            self._share = self._most_s = self._full_share = 0
             return
+        # On a full ring tokens queue for room, and would have had all that drafts have taken.
+        self._full_share = budget.fullness(now_s) ** _FULL_POWER * drafting / (drafting + decoding)
         # Shorter steps would hold fewer tokens too, but for those that a quicker trip brings back sooner.
         held_share = max(1 - self._wire_s / budget.trip_s, 0)
         self._share = drafting / (drafting + stepping + held_share * decoding)

@@ -52,6 +52,9 @@ class Speculator:
     def use_drafter(self, drafter: Drafter | None, run_ahead: RunDrafter) -> None:
         """Switch drafters from the next step on. Drafts in flight stay valid."""
 
+    def on_pass(self, rows: int, seconds: float) -> None:
+        """The drafter has run this many rows."""
+
     def open(self, sequence: Sequence, now_s: float) -> None:
         """The sequence has its number and its first pages."""
 

@@ -19,6 +19,7 @@ from relay.ring.drafting.slowdown_guard import SlowdownGuard
 from relay.ring.drafting.speculation_budget import Passes, SpeculationBudget
 from relay.ring.drafting.speculator import NO_DRAFTING, Drafting, RunDrafter, Speculator
 from relay.ring.messages import Cost, DraftLimit, Verdicts
+from relay.ring.meters.cost_meter import CostMeter
 from relay.ring.meters.timer import Stopwatch
 from relay.ring.scheduling.kv_budget import KvBudget
 from relay.ring.scheduling.long_prompts import LongPrompts
@@ -68,6 +69,7 @@ class TreeSpeculator(Speculator):
         # What a row costs the slowest stage, in this one's layers. Prices are of such rows.
         slowest_s, own_s = max(cost.row_s for cost in costs), costs[0].row_s
         self._slowest_layers = layers * (slowest_s / own_s if own_s else 1)
+        self._own_cost, self._layers = costs[0], layers
         self._forest, self._history = Forest(constraints), History()
         self._speculating = self._forest.sequences
         self._speculation_budget = SpeculationBudget(self._budget, costs[0], layers, stopwatch)
@@ -75,6 +77,7 @@ class TreeSpeculator(Speculator):
         self.timer = self._speculation_budget.timer
         self._policy = self._policy_for(None)
         self._run_ahead: RunDrafter | None = None
+        self._passes = CostMeter(Cost(0, 0))
         # The wait, the slowdown guard's charge and the time of the latest price.
         self._priced = 0.0, 0.0, 0.0
         self._are_links_behind = False  # Drafts then get no room, at any price.
@@ -91,6 +94,11 @@ class TreeSpeculator(Speculator):
         self._policy, self._speculation_budget.drafter = self._policy_for(drafter), drafter
         self._run_ahead = run_ahead if drafter and drafter.levels_ahead else None
         self._description = self._config.describe(drafter)
+        share = drafter.draft_share / self._layers if drafter else 0
+        self._passes = CostMeter(Cost(share * self._own_cost.step_s, share * self._own_cost.row_s))
+
+    def on_pass(self, rows: int, seconds: float) -> None:
+        self._passes.observe(rows, seconds)
 
     def open(self, sequence: Sequence, now_s: float) -> None:
         self._slowdown_guard.add(sequence, self._answer_tokens, now_s)
@@ -141,6 +149,9 @@ class TreeSpeculator(Speculator):
         if not (rows or chosen.drafts):
             return NO_DRAFTING
         draft_rows = sum([len(own.tokens) * budget.weight(own.start) for own in chosen.drafts.values()])
+        draft_rows += budget.read_share * sum(
+            [own.start for n, own in chosen.drafts.items() if n not in rows]
+        )
         self._has_spent_funds = terms.room < room and terms.room <= draft_rows
         return Drafting(
             chosen.drafts,
@@ -155,7 +166,7 @@ class TreeSpeculator(Speculator):
     def _terms(self, waiting_s: float, room: int, now_s: float) -> Terms | None:
         """None if the trees are to be left alone in this step."""
         budget, speculation_budget = self._budget, self._speculation_budget
-        charge = 0 if speculation_budget.is_asleep else self._slowdown_guard.charge
+        charge = 0 if speculation_budget.is_asleep else self._slowdown_guard.charge / budget.token_weight
         price = budget.price(waiting_s, now_s) + charge
         self._price, self._priced = min(price, 1.0), (waiting_s, charge, now_s)
         if not self._forest:
@@ -173,6 +184,7 @@ class TreeSpeculator(Speculator):
         if speculation_budget.is_paused:
             self._forest.rest()
             return None
+        passes = self._passes.cost
         return Terms(
             price,
             budget.load_price(now_s) / price,
@@ -184,6 +196,10 @@ class TreeSpeculator(Speculator):
             budget.step_s / budget.row_s,
             floor_share=charge / price,
             mean_weight=self._forest.mean_weight,
+            read_share=budget.read_share,
+            pass_rows=passes.step_s / budget.row_s,
+            query_rows=passes.row_s / budget.row_s,
+            tokens_a_trip=budget.tokens_a_trip(now_s),
         )
 
     def _ahead(self, queries: Queries) -> Candidates:
@@ -242,7 +258,7 @@ class TreeSpeculator(Speculator):
     def on_drafted(
         self, windows: tuple[Window, ...], drafting: Drafting, noted: int, drafted: int, now_s: float
     ) -> None:
-        read = max(drafted - int(drafting.draft_rows) - len(windows), 0)
+        read = max(drafted - sum([len(own.tokens) for own in drafting.drafts.values()]) - len(windows), 0)
         extra_rows = drafting.draft_rows * self._slowdown_guard.delay.extra_share
         self._speculation_budget.charge(windows, extra_rows, Passes(noted, drafted, read), now_s)
 

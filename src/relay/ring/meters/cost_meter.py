@@ -1,6 +1,9 @@
 """Small online estimators, which learn what a step or a link costs from how long batches really take."""
 
 import math
+from typing import NamedTuple
+
+import numpy as np
 
 from relay.ring.messages import Cost
 
@@ -8,6 +11,8 @@ _BLEND = 0.15  # The weight of one observation among those of its size.
 _FADE = 0.995  # Sizes not seen lately count for less, but never for nothing.
 _MIN_WEIGHT = 0.02
 _PRIOR_ROWS_SQUARED = 200  # Sizes must spread this far before they say more about the slope than the prior.
+_SLOTS = 1024  # Contexts must spread about this far, before they count as costing anything.
+_PRIOR_SPREADS = np.diag([0, _PRIOR_ROWS_SQUARED, _SLOTS**2, _SLOTS**2])
 _OUTLIER_S = 0.02  # A pause of the process is not a cost of the batch.
 _RECENT_BLEND = 0.03
 _WIDE_JITTER_S, _PRIOR_BATCHES = 0.005, 2  # A new link counts as having shown that much, in so many batches.
@@ -77,19 +82,53 @@ class LinkCostMeter(CostMeter):
         return max(doubted, rise / spread * (1 - (_SURE_ERRORS * error / rise) ** 2))
 
 
-class ContextMeter:
-    """The extra time that a row takes for each slot of a long context: see `row_weight`."""
+class StepSize(NamedTuple):
+    rows: int
+    read_slots: int  # Of its sequences' KV caches, each counted once.
+    far_slots: int  # Past `NEAR_SLOTS`, counted for each row.
 
-    def __init__(self) -> None:
-        self._slots = self._seconds = 0.0
+    def context_s(self, cost: Cost) -> float:
+        return self.read_slots * cost.read_slot_s + self.far_slots * cost.far_slot_s
 
-    @property
-    def far_slot_s(self) -> float:
-        return max(self._seconds, 0) / self._slots if self._slots else 0
 
-    def observe(self, far_slots: int, extra_s: float) -> None:
-        self._slots += _BLEND * (far_slots - self._slots)
-        self._seconds += _BLEND * (extra_s - self._seconds)
+class StepCostMeter:
+    """Fits every part of a stage's `Cost` at once, through moving means as `CostMeter` does.
+
+    Steps of single tokens cannot tell a row from the reading of its KV cache. Prompts and chains of drafts,
+    which have many rows to a sequence, can.
+    """
+
+    def __init__(self, prior: Cost) -> None:
+        self.cost = Cost(prior.step_s, prior.row_s)
+        # Large steps hide the reading of weights behind their rows, and a fit to those would lose it.
+        self._least_step_s = prior.step_s
+        self._prior_rises = np.array([0, _PRIOR_ROWS_SQUARED * prior.row_s, 0, 0])
+        self._places: dict[tuple[int, int, int], int] = {}
+        self._weights, self._means = np.zeros(0), np.zeros((0, 5))  # One step, its size, and its seconds.
+
+    def observe(self, size: StepSize, seconds: float) -> None:
+        cost, (rows, read_slots, far_slots) = self.cost, size
+        if cost.far_slot_s or not far_slots:
+            seconds = min(seconds, 3 * (cost.of(rows) + size.context_s(cost)) + _OUTLIER_S)
+        self._least_step_s, seen = min(self._least_step_s, seconds), (1, *size, seconds)
+        kind = rows.bit_length(), (read_slots // _SLOTS).bit_length(), (far_slots // _SLOTS).bit_length() // 2
+        if (place := self._places.setdefault(kind, len(self._places))) == len(self._weights):
+            self._weights, self._means = np.append(self._weights, 0), np.vstack([self._means, seen])
+        np.maximum(self._weights * _FADE, _MIN_WEIGHT, out=self._weights)
+        self._weights[place] = weight = min(self._weights[place] + _BLEND, 1)
+        self._means[place] += _BLEND / weight * (seen - self._means[place])
+        self.cost = self._fit()
+
+    def _fit(self) -> Cost:
+        moments = self._means.T * self._weights @ self._means
+        spreads = moments[:4, :4] + _PRIOR_SPREADS
+        rises = moments[:4, 4] - self._least_step_s * moments[:4, 0] + self._prior_rises
+        # No part is negative. One that comes out so is held at zero, and the rest are fitted again.
+        while min(parts := np.linalg.solve(spreads, rises).tolist()) < 0:
+            part = next(each for each in (3, 2, 0, 1) if parts[each] < 0)
+            spreads[part], spreads[:, part], spreads[part, part], rises[part] = 0, 0, 1, 0
+        more_step_s, row_s, read_slot_s, far_slot_s = parts
+        return Cost(self._least_step_s + more_step_s, row_s, far_slot_s, read_slot_s)
 
 
 class RecentRows:

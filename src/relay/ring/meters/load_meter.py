@@ -4,17 +4,17 @@ from collections import deque
 from statistics import median_low
 
 import numpy as np
+from msgspec.structs import replace
 
 from relay.fields import MAX_SECONDS
 from relay.ring.messages import Cost, Load, Work
-from relay.ring.meters.cost_meter import ContextMeter, CostMeter, Rate, RecentRows
+from relay.ring.meters.cost_meter import CostMeter, Rate, RecentRows, StepCostMeter, StepSize
 from relay.ring.meters.link_meter import LinkMeter
 from relay.ring.stage_cache import StageCache, StepOutput
 from relay.speculation.row_weight import NEAR_SLOTS
 from relay.speculation.verifier import Scoring
 
 _BUSY_SPAN_S, _LINK_SPAN_S = 1.0, 2.0
-_FAR_SLOTS_A_ROW = 512  # A step with more far slots a row than this measures the cost of context.
 _SCORED_STEPS = 5  # The cost of a score is the median of so many, which a pause does not move.
 
 
@@ -23,10 +23,10 @@ class LoadMeter:
         self.link, self.link_bytes = LinkMeter(), Rate(_LINK_SPAN_S)
         self.skipped_rows = 0
         self.sampling_s = 0.0  # In the step that is under way.
-        self._steps, self._recent = CostMeter(prior), RecentRows()
-        self._context, self._drafts = ContextMeter(), CostMeter(Cost(prior.step_s, 0))
+        self._steps, self._recent = StepCostMeter(prior), RecentRows()
+        self._drafts = CostMeter(Cost(prior.step_s, 0))
         self._busy = Rate(_BUSY_SPAN_S)
-        self._held_s, self._work = 0.0, Work()
+        self._held_s, self._work, self._size = 0.0, Work(), StepSize(0, 0, 0)
         self._scores_s: deque[float] = deque(maxlen=_SCORED_STEPS)
 
     @property
@@ -37,7 +37,7 @@ class LoadMeter:
         cache, and the few that are computed are the dearest kind. Uncapped, they would throttle recovery.
         """
         fit = self._steps.cost
-        return Cost(fit.step_s, min(fit.row_s, self._recent.row_s), self._context.far_slot_s)
+        return replace(fit, row_s=min(fit.row_s, self._recent.row_s))
 
     def observe_scores(self, scoring: Scoring) -> None:
         if scoring.rows:
@@ -54,9 +54,9 @@ class LoadMeter:
         self._held_s, seconds = max(now_s - arrived_s, 0), max(now_s - began_s - (scoring_s or 0), 0)
         if scoring_s is None or len(ran.computed) == len(ran.outputs):
             self._recent.observe(len(ran.outputs), seconds)
-        if rows := len(ran.computed):
-            far_slots = int(np.maximum(ran.rows.slots[ran.computed] - NEAR_SLOTS, 0).sum())
-            self._learn_cost(rows, far_slots, seconds)
+        self._size = _size_of(ran)
+        if rows := self._size.rows:
+            self._steps.observe(self._size, seconds)
             self._busy.add(now_s - began_s, now_s)
             done = self._work
             sampling_s = done.sampling_s + max(self.sampling_s - (scoring_s or 0), 0)
@@ -64,17 +64,13 @@ class LoadMeter:
         self.sampling_s = 0
 
     def observe_drafts(self, rows: int, prompt_rows: int, seconds: float) -> None:
-        """Learn the last stage's cost of a draft. `rows` counts decode and draft rows, skipped or not."""
-        if rows > prompt_rows:
-            self._drafts.observe(rows, max(seconds - prompt_rows * self._steps.cost.row_s, 0))
+        """Learn the last stage's cost of a draft. `rows` counts decode and draft rows, skipped or not.
 
-    def _learn_cost(self, rows: int, far_slots: int, seconds: float) -> None:
-        if far_slots > rows * _FAR_SLOTS_A_ROW:
-            self._context.observe(far_slots, extra_s := seconds - self._steps.cost.of(rows))
-            if extra_s < 0:  # The fit is too high, and if all contexts are long nothing else will say so.
-                self._steps.observe(rows, seconds)
-        else:
-            self._steps.observe(rows, max(seconds - far_slots * self._context.far_slot_s, 0))
+        Call it after `observe_step`. Contexts have costs of their own, so they are no part of it.
+        """
+        if rows > prompt_rows:
+            others_s = prompt_rows * self._steps.cost.row_s + self._size.context_s(self._steps.cost)
+            self._drafts.observe(rows, max(seconds - others_s, 0))
 
     def load(self, cache: StageCache, now_s: float) -> Load:
         return Load(
@@ -95,3 +91,10 @@ class LoadMeter:
             fell_short=tuple(cache.fell_short.items()),
             score_s=median_low(self._scores_s or [0]),
         )
+
+
+def _size_of(ran: StepOutput) -> StepSize:
+    sequences, slots = ran.rows.sequences[ran.computed], ran.rows.slots[ran.computed]
+    is_first = np.ones(len(slots), bool)  # Of a window.
+    is_first[1:] = sequences[1:] != sequences[:-1]
+    return StepSize(len(slots), int(slots[is_first].sum()), int(np.maximum(slots - NEAR_SLOTS, 0).sum()))

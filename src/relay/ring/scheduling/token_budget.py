@@ -11,6 +11,7 @@ the first stage can put them ahead of prompts and drafts.
 import math
 from bisect import bisect_left
 from collections import deque
+from collections.abc import Sequence
 from statistics import median_low
 
 from relay.ring.messages import Cost, Load
@@ -44,6 +45,7 @@ _MAX_LINK_DEBT_S = 1.0  # Or small errors would add up over a long flood, and ho
 # The price of a draft. See journal/draft-budget.md.
 _PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2.
 _ROWS_A_DRAFTED_TOKEN = 3.5
+_PW = 1
 _MIN_PRICE = 0.002
 _MAX_LOAD = 0.98  # Keeps `1 / (1 - load)` finite.
 # A new ring has measured little, and cheap drafts would flood a thin link. So its price starts high, and
@@ -88,7 +90,9 @@ class TokenBudget:
         self._most_step_s = 2 * self.step_s  # As yet it is what a whole step of one row took.
         self.row_s = max(*(cost.row_s for cost in costs), _MIN_ROW_S)  # The bottleneck's.
         self.score_s = _FIRST_SCORE_RATIO * sum(cost.row_s for cost in costs)  # See `Load.score_s`.
-        self.far_share = 0.0  # See `row_weight`. All counts of rows in this class are weighted by it.
+        self.far_share = 0.0  # See `row_weight`. All counts of rows in this class are weighted by it...
+        self.read_share = 0.0  # ...and by this.
+        self._read_slots = 0.0  # For each window: a moving mean.
         self._sent: deque[tuple[int, float]] = deque(maxlen=_MAX_UNANSWERED)  # Serials, and when they left.
         self._answered_s = now_s
         self._drained_s = now_s  # When the bottleneck should have got through all that has been sent.
@@ -158,6 +162,16 @@ class TokenBudget:
 
     def weight(self, slot: int) -> float:
         return row_weight(slot, self.far_share)
+
+    @property
+    def token_weight(self) -> float:
+        """What reading its KV cache makes of a usual window of one row."""
+        return 1 + self._read_slots * self.read_share
+
+    def weigh(self, windows: Sequence[tuple[int, int]]) -> float:
+        """In ordinary rows. Each is given as its first slot and its rows."""
+        far_share, read_share = self.far_share, self.read_share
+        return sum([rows * row_weight(slot, far_share) + slot * read_share for slot, rows in windows])
 
     @property
     def score_weight(self) -> float:
@@ -246,6 +260,14 @@ class TokenBudget:
         """The share of the next second that committed rows should leave free."""
         return max(1 - (self.needed_rows.per_s(now_s) + waiting_rows / _RATE_SPAN_S) * self.row_s, 0)
 
+    def fullness(self, now_s: float) -> float:
+        """Committed rows' share of all that steps of the usual size could carry."""
+        return min(self.needed_rows.per_s(now_s) * self.usual_step_s / self.step_rows(0), 1)
+
+    def tokens_a_trip(self, now_s: float) -> float:
+        """Of the average stream."""
+        return max(self.tokens.per_s(now_s) * self.trip_s / max(self.streams, 1), 1)
+
     def is_taking_over(self, now_s: float) -> bool:
         return self.resumed.per_s(now_s) * _TAKEOVER_SPAN_S > _TAKEOVER_STREAMS
 
@@ -261,7 +283,7 @@ class TokenBudget:
             return _TAKEOVER_PRICE
         grace_s = _PROMPT_GRACE_S if self.first_is_bottleneck else 0
         queues_s = max(waiting_s - grace_s, 0) + self._excess_queue_s
-        return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S
+        return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S / self.token_weight**_PW
 
     def load_price(self, now_s: float) -> float:
         """The tokens that one more row costs all other streams, by delaying them.
@@ -272,6 +294,7 @@ class TokenBudget:
           (1 - load)`, where `load` is the share of its time that the bottleneck spends on rows.
         - Only the `held_share` of a trip that is spent in stages grows, and not its time on the wire.
         - For each second of delay, the ring loses the `tokens_per_s` that it would have committed.
+        - But a row displaces at most its own weight of tokens, and each of those must read its KV cache.
         """
         load = min(max(self.rows.per_s(now_s) * self.row_s, self._own_load.per_s(now_s)), _MAX_LOAD)
         row_s = max(self.row_s, self.loads[-1].draft_row_s if self.loads else 0)
@@ -279,6 +302,8 @@ class TokenBudget:
         # Each stream commits at least a token a trip. That shows a surge before the measured rate does.
         tokens_per_s = max(self.tokens.per_s(now_s), self.streams / self.trip_s if self.trip_s else 0)
         price = _PRICE_SCALE * tokens_per_s * delay_s
+        if self.token_weight > _PRICE_SCALE:
+            price = min(price, _PRICE_SCALE / self.token_weight)
         least = self.slow_start_price(now_s)
         return max(price, least, _MIN_PRICE)
 
@@ -307,6 +332,13 @@ class TokenBudget:
 
     def on_idle(self) -> None:
         self._began_s = None
+
+    def on_windows(self, windows: Sequence[tuple[int, int]], scored_rows: int, now_s: float) -> None:
+        """A step leaves with these, given as to `weigh`."""
+        self._read_slots += _BLEND * (sum([slot for slot, _ in windows]) / len(windows) - self._read_slots)
+        weight = self.weigh(windows)
+        self.last_row_weight = weight / sum([rows for _, rows in windows])
+        self.on_step(weight + scored_rows * self.score_weight, now_s)
 
     def on_step(self, rows: float, now_s: float) -> None:
         # A queue that lasts means that `row_s` is too low. Slowing in proportion drains it in a trip or so.
@@ -364,6 +396,9 @@ class TokenBudget:
         self.row_s = max(_MIN_ROW_S, *(max(load.cost.row_s, load.link_row_s) for load in loads))
         # While one stage recomputes, the others recall. They last measured single rows, which cost far more.
         self.far_share = max(loads, key=lambda load: load.busy_share).cost.far_slot_s / self.row_s
+        # Stages split a token's cost differently between its row and its reading. The largest sum counts.
+        token_s = max(load.cost.row_s + self._read_slots * load.cost.read_slot_s for load in loads)
+        self.read_share = max(token_s / self.row_s - 1, 0) / max(self._read_slots, 1)
         self.score_s = loads[-1].score_s or self.score_s
         self.first_is_bottleneck = self.row_s < _CLEARLY_SLOWER * loads[0].cost.row_s
         held_s = sum(load.held_s + load.link_queue_s for load in loads)

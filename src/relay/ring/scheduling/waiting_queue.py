@@ -93,6 +93,7 @@ class WaitingQueue:
         may_begin: Callable[[Sequence, Iterable[Sequence]], bool] = lambda *_: True,
         now_s: float = -math.inf,
         score_weight: float = 0,
+        read_share: float = 0,
     ) -> Taken:
         """Share out `room` rows, each counted by its `row_weight`. The caller must then send them.
 
@@ -105,8 +106,8 @@ class WaitingQueue:
         streaming = {sequence.job.tenant for sequence in islice(self._tokens, 1)}
         is_owed = self._turns.tenants - streaming or self.longest_wait_s(now_s) > _OWN_PROMPT_WAIT_S
         reserved = room * _PROMPT_SHARE if is_owed and not resuming else 0
-        rows, room = self._take_tokens(room - reserved, max_tokens, far_share)
-        room += reserved
+        rows, room = self._take_tokens(room - reserved, max_tokens, far_share, read_share)
+        room = max(room, 0) + reserved  # One token of a long text may weigh more than a step.
         kept = room * (1 - _NEARLY_RESUMED_SHARE)
         for sequence in [each for each in self._prompts if each.is_late]:
             if room > max(kept, 0) and sequence.unsent <= _NEARLY_RESUMED_ROWS:
@@ -117,12 +118,13 @@ class WaitingQueue:
             rows[head], room = self._take_chunk(head, room, far_share, score_weight)
         return Taken(rows, room)
 
-    def _take_tokens(self, room: float, max_tokens: int, far_share: float) -> Taken:
+    def _take_tokens(self, room: float, max_tokens: int, far_share: float, read_share: float) -> Taken:
         rows = {}
         for sequence in islice(self._tokens, max(max_tokens, 0)):
             if room <= 0:
                 break
-            rows[sequence], room = 1, room - row_weight(sequence.slots, far_share)
+            rows[sequence] = 1
+            room -= row_weight(sequence.slots, far_share) + sequence.slots * read_share
         for sequence in rows:
             del self._tokens[sequence]
         return Taken(rows, room)

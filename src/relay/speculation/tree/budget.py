@@ -20,8 +20,8 @@ _QUERY_PRICE = 0.6  # Above this price the drafter is not run: hardly any of its
 # What is noted now may help drafts long after the present queue has gone. So noting goes on at any price, if
 # it takes no more than this share of the ring. Dearer noting is paid for by the queries.
 _CHEAP_NOTING_SHARE = 0.035
-# Running the drafter on a row is charged at this share of its true cost. Its gain is computed as the drafts
-# that it adds, which leaves out the whole trip that each averted reject saves.
+# A query's gain is computed as the draft that it adds. But a reject that it averts saves a whole trip's tokens.
+# So its cost is divided by those, down to this share.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
 _PROVEN_HIT_RATE = 0.5  # The guards give no credit to a drafter that is right less often.
@@ -31,6 +31,12 @@ _RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause wo
 _PROBE_SHARE = 0.005  # Of the first stage's time, in which a resting drafter is tried on one stream.
 _PROBES_A_STREAM = 16  # Moving on is dear, since a head must first read the next stream's text.
 _AHEAD_SHARE = 0.25  # Of a step's cost, which drafting ahead of it may add: journal/sibling-drafter.md.
+_SPARING_SHARE = (
+    0.7  # Of the rows of such a pass, whose drafts would else have had to read their KV cache again.
+)
+_PASS_SHARE = (
+    0.5  # Of the price. That is for a row, which holds up every stage, and a pass holds up only one.
+)
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
 # Runs the drafter at once. It is offered if that needs no state from the stage, and no prompt would wait.
@@ -101,13 +107,25 @@ class DraftBudget:
         return min(price, 1) * self._note_rows <= _CHEAP_NOTING_SHARE
 
     def _grow_deeper(self, forest: Forest, terms: Terms, ahead: DraftAhead) -> None:
-        """A level that waits for the next step is late by that step. One drafted now, only by a pass."""
+        """A level that waits for the next step is late by that step. One drafted now, only by a pass.
+
+        It also shares this step's reading of the KV cache. At a long context that alone repays a dear pass.
+        """
         assert self._query_rows
-        for _ in range(min(self._levels_ahead, int(_AHEAD_SHARE / self._query_rows))):
-            if terms.room <= 0 or not (queries := self._queries(forest, terms)):
+        pass_rows, _ = self._cost(terms)
+        for level in range(self._levels_ahead):
+            if terms.room <= 0 or not (queries := self._queries(forest, terms._replace(read_share=0.0))):
+                break
+            spared_rows = _SPARING_SHARE * terms.read_share * queries.read_slots
+            if (level + 1) * self._query_rows > _AHEAD_SHARE and spared_rows < pass_rows:
                 break
             forest.take_candidates(queries, ahead(queries))
             terms = terms._replace(room=forest.grow_best_first(terms))
+
+    def _cost(self, terms: Terms) -> tuple[float, float]:
+        """Of the drafter, in rows: a pass, and each row of it. Its weights show the least that it can be."""
+        least = self._query_rows or 0
+        return max(least * terms.fixed_rows, terms.pass_rows), max(least, terms.query_rows)
 
     @property
     def _hit_rate(self) -> float:
@@ -136,13 +154,14 @@ class DraftBudget:
     def _queries(self, forest: Forest, terms: Terms) -> Queries | None:
         """The rows to run the drafter on. None if together they would not repay a pass's fixed cost."""
         assert self._query_rows is not None
-        row_cost = terms.price * self._query_rows
-        queries = forest.queries(terms, _QUERY_DISCOUNT * row_cost, _LEAST_QUERIED * terms.price)
+        pass_rows, query_rows = self._cost(terms)
+        discount = max(_QUERY_DISCOUNT, 1 / terms.tokens_a_trip)
+        queries = forest.queries(terms, discount * terms.price * query_rows, _LEAST_QUERIED * terms.price)
         gain = queries.gain
         if not self._notes_cheaply(terms.price):  # It is paid on every row, so only real profit can repay it.
             profit = self._hit_rate * (gain - terms.price * len(queries.draws))
             gain = profit - terms.price * self._note_rows * (terms.fixed_rows + queries.offered)
-        surplus = gain - row_cost * terms.fixed_rows
+        surplus = gain - _PASS_SHARE * terms.price * pass_rows
         if queries.offered:
             self._surplus += _BLEND * (surplus - self._surplus)
         return self._ask(queries, terms) if surplus > 0 else None

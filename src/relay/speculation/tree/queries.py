@@ -41,6 +41,11 @@ class Queries(NamedTuple):
         return list(self.records["tenant"].tolist())
 
     @property
+    def read_slots(self) -> int:
+        """Their sequences' lengths, each counted once."""
+        return sum(dict(self.records[["sequence", "position"]].tolist()).values())
+
+    @property
     def slots(self) -> Ints:
         return np.array(self.records["slot"])
 
@@ -67,9 +72,9 @@ def choose_queries(
                 continue
             offered += 1
             if_certain = gain_after(tree, node, terms)
-            # A long context makes a draft's row dearer, but not the drafter's, which reads only its end.
-            gain = if_certain * slot_weight(node.position, terms.far_share) * doubt(node) - row_cost
-            if gain > 0 and if_certain >= least_gain:
+            weight = slot_weight(node.position, terms.far_share) + node.position * terms.read_share
+            gain = (if_certain - terms.price * weight) * doubt(node) - row_cost
+            if gain > 0 and if_certain >= least_gain * weight:
                 query = queries[count]
                 query.sequence, query.slot, query.position = sequence, slot, node.position
                 query.tenant = state.tenant

@@ -65,6 +65,11 @@ class Terms(NamedTuple):
     # The share of the price that is the charge of `relay.ring.drafting.slowdown_guard`.
     floor_share: float = 0.0
     mean_weight: float = 1.0  # Of the streams' tenants, counting each stream.
+    read_share: float = 0.0  # See `row_weight`.
+    # What the drafter has been timed at, in rows: for a pass, and for each row of it.
+    pass_rows: float = 0.0
+    query_rows: float = 0.0
+    tokens_a_trip: float = 1.0  # Of the average stream.
 
 
 @brief
@@ -83,9 +88,9 @@ def grow_best_first(trees: Trees, terms: Terms) -> int:
         _, sequence, parent, token = heapq.heappop(heap)
         tree = trees[sequence]
         if _has_room(tree, node_at(tree, parent), terms.rules):
+            room, spent = room - draft_weight(tree, parent, terms), spent + 1
             grow(tree, parent, token, terms.now_s)
             _offer_after(tree, sequence, tree.state[0].stop - 1, terms, heap)
-            room, spent = room - slot_weight(parent, terms.far_share), spent + 1
         if heap:
             heapq.heappush(turns, (heap[0][0] * (1 - spent / terms.room), tenant, spent))
     return int(room)
@@ -167,10 +172,17 @@ def greatest_boost(trees: Trees, terms: Terms) -> float:
 
 
 @inline
+def draft_weight(tree: Tree, position: int, terms: Terms) -> float:
+    """A draft that has no row of its sequence beside it in the step pays for reading the KV cache too."""
+    is_alone = tree.state[0].fresh == tree.state[0].stop
+    return float(slot_weight(position, terms.far_share) + is_alone * position * terms.read_share)
+
+
+@inline
 def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
-    """The expected gain, for each unit of row weight, of a child of `parent` that is certain to match."""
+    """The expected gain of a child of `parent` that is certain to match."""
     own_speed = speed(tree, terms.mean_speed, terms.now_s)
-    boost = _fairness_boost(tree, terms) / slot_weight(parent.position, terms.far_share)
+    boost = _fairness_boost(tree, terms)
     late_s: float = terms.now_s - parent.sent_s - terms.step_s
     timeliness = 1 - terms.rules.lateness * late_s * own_speed
     # However late, a correct draft still gains the tokens that its stream makes in one step.
@@ -182,7 +194,7 @@ def gain_after(tree: Tree, parent: Node, terms: Terms) -> float:
 def _offer_after(tree: Tree, sequence: int, slot: int, terms: Terms, heap: list[Candidate]) -> None:
     """Push onto `heap` those of this node's unsent candidates that are worth the price."""
     node = node_at(tree, slot)
-    gain = gain_after(tree, node, terms)
+    gain = gain_after(tree, node, terms) / draft_weight(tree, node.position, terms)
     unasked = terms.has_drafter and slot >= tree.state[0].fresh and not node.queried
     for rank in range(node.candidates):
         probability = node.probabilities[rank]
