@@ -45,7 +45,6 @@ _MAX_LINK_DEBT_S = 1.0  # Or small errors would add up over a long flood, and ho
 # The price of a draft. See journal/draft-budget.md.
 _PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2.
 _ROWS_A_DRAFTED_TOKEN = 3.5
-_PW = 1
 _MIN_PRICE = 0.002
 _MAX_LOAD = 0.98  # Keeps `1 / (1 - load)` finite.
 # A new ring has measured little, and cheap drafts would flood a thin link. So its price starts high, and
@@ -283,7 +282,7 @@ class TokenBudget:
             return _TAKEOVER_PRICE
         grace_s = _PROMPT_GRACE_S if self.first_is_bottleneck else 0
         queues_s = max(waiting_s - grace_s, 0) + self._excess_queue_s
-        return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S / self.token_weight**_PW
+        return self.load_price(now_s) + queues_s / _PROMPT_PATIENCE_S
 
     def load_price(self, now_s: float) -> float:
         """The tokens that one more row costs all other streams, by delaying them.
