@@ -33,3 +33,16 @@ def test_a_first_prompt_whose_batches_were_merged_does_not_make_off_seem_faster(
 
     assert merged == pytest.approx(unmerged)
     assert merged > WIRE_S
+
+
+def test_on_a_full_ring_drafts_are_blamed_for_their_share_of_the_wait_for_room():
+    def plain_s(needed_rows_per_s: float) -> float:
+        budget = TokenBudget([COST] * STAGES, row_bytes=4096, now_s=0)
+        budget.streams, budget.trip_s = 1, WIRE_S + 0.08
+        delay = DraftDelay(budget)
+        for step in range(150):
+            budget.needed_rows.add(needed_rows_per_s / 30, step / 30)
+            come_back(delay, budget.trip_s, 0.08, now_s=step / 30)
+        return delay.plain_s(2.0)
+
+    assert plain_s(needed_rows_per_s=330) < 1 and plain_s(needed_rows_per_s=30) > 1.5

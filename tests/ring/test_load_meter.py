@@ -49,3 +49,25 @@ def test_a_fixed_cost_that_chunks_overstated_is_corrected_though_every_context_i
     for step in range(8, 20):
         load_meter.observe_step(far, step, step, step + 0.03)
     assert load_meter.cost.step_s < 0.04
+
+
+def windows(streams: int, rows: int, slot: int) -> StepOutput:
+    sequences, slots = np.divmod(np.arange(streams * rows, dtype=np.int32), rows)
+    return ran(streams * rows, 0)._replace(rows=Rows(sequences, slot + slots, np.ones_like(slots)))
+
+
+def test_reading_a_cache_is_told_from_the_rows_that_share_it():
+    load_meter = LoadMeter(Cost(0.012, 0.0006))
+    for step, (streams, rows) in enumerate([(4, 1), (12, 1), (1, 200), (6, 4)] * 30):
+        seconds = 0.012 + streams * (rows * 0.0004 + 1500 * 2e-6)
+        load_meter.observe_step(windows(streams, rows, 1500), step, step, step + seconds)
+    assert load_meter.cost.row_s == approx(0.0004, rel=0.05)
+    assert load_meter.cost.read_slot_s == approx(2e-6, rel=0.05)
+
+
+def test_large_steps_that_hide_the_reading_of_weights_do_not_make_a_step_seem_free():
+    """Steps are sized by their fixed cost, so they would shrink until they carried little else."""
+    load_meter = LoadMeter(Cost(0.012, 0.0006))
+    for step, rows in enumerate([100, 200, 400] * 30):
+        load_meter.observe_step(ran(rows, 0), step, step, step + max(0.012, rows * 0.0006))
+    assert load_meter.cost.step_s == approx(0.012)

@@ -61,3 +61,14 @@ def test_a_stream_that_has_nearly_resumed_goes_before_every_prompt():
 def test_a_long_prompts_chunks_shrink_as_its_rows_get_dearer():
     near, far = (steps_until_sent(q, s[0], share) for share in (0, 1e-3) for q, s in [queue_of(10_000)])
     assert (near, far > 350) == (100, True)
+
+
+def test_a_token_that_outweighs_a_step_leaves_another_tenants_prompt_its_share():
+    queue, (long_text,) = queue_of(30_000)
+    queue.take(room=30_000, max_tokens=1, far_share=0)
+    long_text.cut_window(29_999, Drafts(), tapped_from=None, now_s=0)
+    prompt = Sequence(1, 0, Submit(1, 1, Job("other", (1,) * 500, 50, Sampling(0)), ()), Tally(), now_s=0)
+    for sequence in (long_text, prompt):
+        queue.add(sequence, now_s=0)
+
+    assert queue.take(room=100, max_tokens=1, far_share=0, read_share=0.01).rows == {long_text: 1, prompt: 20}

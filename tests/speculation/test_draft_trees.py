@@ -79,6 +79,30 @@ def test_a_long_context_makes_drafts_dearer_but_not_the_drafter():
     assert is_run(price=0.1) and not is_run(price=0.2)
 
 
+def test_a_draft_that_would_read_its_cache_alone_stays_where_one_beside_its_root_goes():
+    def is_sent(*, with_root: bool) -> bool:
+        forest = planted(stream(range(4000)))
+        advise(forest, {4: 0.4})
+        if not with_root:
+            forest.begin_step({}, now_s=0.0)
+        forest.grow_best_first(TERMS._replace(read_share=0.003))
+        return bool(forest.drafts())
+
+    assert is_sent(with_root=True) and not is_sent(with_root=False)
+
+
+def test_a_dear_drafter_sends_a_chain_in_one_step_only_where_that_spares_reading_the_cache():
+    def chain(read_share: float) -> list[int]:
+        def ahead(queries) -> Candidates:
+            return Candidates(np.full((len(queries.draws), 1), 5000), np.full((len(queries.draws), 1), 0.9))
+
+        terms = TERMS._replace(price=0.1, read_share=read_share, fixed_rows=6.0)
+        plan = DraftBudget(0.4, levels_ahead=3).plan(planted(stream(range(4000))), terms, ahead)
+        return list(plan.drafts.get(0, Drafts()).tokens)
+
+    assert len(chain(read_share=0.003)) >= 3 and chain(read_share=0.0) == []
+
+
 def test_a_token_that_a_drafter_names_twice_is_sent_once():
     forest = planted(stream((1, 2, 3)))
     forest.take_candidates(

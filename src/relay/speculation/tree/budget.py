@@ -31,9 +31,7 @@ _RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause wo
 _PROBE_SHARE = 0.005  # Of the first stage's time, in which a resting drafter is tried on one stream.
 _PROBES_A_STREAM = 16  # Moving on is dear, since a head must first read the next stream's text.
 _AHEAD_SHARE = 0.25  # Of a step's cost, which drafting ahead of it may add: journal/sibling-drafter.md.
-_SPARING_SHARE = (
-    0.7  # Of the rows of such a pass, whose drafts would else have had to read their KV cache again.
-)
+_SPARING_SHARE = 0.7  # Of the streams in such a pass: those whose drafts are sent, and so spare a reading.
 _PASS_SHARE = (
     0.5  # Of the price. That is for a row, which holds up every stage, and a pass holds up only one.
 )
