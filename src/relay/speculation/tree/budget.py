@@ -20,7 +20,7 @@ _QUERY_PRICE = 0.6  # Above this price the drafter is not run: hardly any of its
 # What is noted now may help drafts long after the present queue has gone. So noting goes on at any price, if
 # it takes no more than this share of the ring. Dearer noting is paid for by the queries.
 _CHEAP_NOTING_SHARE = 0.035
-# A query's gain is computed as the draft that it adds. But a reject that it averts saves a whole trip's tokens.
+# A query's gain is computed as the draft that it adds. But averting a reject saves a whole trip's tokens.
 # So its cost is divided by those, down to this share.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
@@ -32,9 +32,7 @@ _PROBE_SHARE = 0.005  # Of the first stage's time, in which a resting drafter is
 _PROBES_A_STREAM = 16  # Moving on is dear, since a head must first read the next stream's text.
 _AHEAD_SHARE = 0.25  # Of a step's cost, which drafting ahead of it may add: journal/sibling-drafter.md.
 _SPARING_SHARE = 0.7  # Of the streams in such a pass: those whose drafts are sent, and so spare a reading.
-_PASS_SHARE = (
-    0.5  # Of the price. That is for a row, which holds up every stage, and a pass holds up only one.
-)
+_PASS_SHARE = 0.5  # Of the price. That is for a row, which holds up every stage; a pass holds up only one.
 _BLEND = 0.2  # The weight of the newest step in a moving mean.
 
 # Runs the drafter at once. It is offered if that needs no state from the stage, and no prompt would wait.
