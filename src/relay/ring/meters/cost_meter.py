@@ -14,6 +14,7 @@ _PRIOR_ROWS_SQUARED = 200  # Sizes must spread this far before they say more abo
 _SLOTS = 1024  # Contexts must spread about this far, before they count as costing anything.
 _PRIOR_SPREADS = np.diag([0, _PRIOR_ROWS_SQUARED, _SLOTS**2, _SLOTS**2])
 _OUTLIER_S = 0.02  # A pause of the process is not a cost of the batch.
+_CLOSE_ENOUGH = 0.005  # A fit that foretold a step this well is kept, which spares a tiny model the work.
 _RECENT_BLEND = 0.03
 _WIDE_JITTER_S, _PRIOR_BATCHES = 0.005, 2  # A new link counts as having shown that much, in so many batches.
 _SURE_ERRORS = 3  # A slope of more standard errors than this is not jitter.
@@ -108,8 +109,9 @@ class StepCostMeter:
 
     def observe(self, size: StepSize, seconds: float) -> None:
         cost, (rows, read_slots, far_slots) = self.cost, size
+        due_s = cost.of(rows) + size.context_s(cost)
         if cost.far_slot_s or not far_slots:
-            seconds = min(seconds, 3 * (cost.of(rows) + size.context_s(cost)) + _OUTLIER_S)
+            seconds = min(seconds, 3 * due_s + _OUTLIER_S)
         self._least_step_s, seen = min(self._least_step_s, seconds), (1, *size, seconds)
         kind = rows.bit_length(), (read_slots // _SLOTS).bit_length(), (far_slots // _SLOTS).bit_length() // 2
         if (place := self._places.setdefault(kind, len(self._places))) == len(self._weights):
@@ -117,7 +119,8 @@ class StepCostMeter:
         np.maximum(self._weights * _FADE, _MIN_WEIGHT, out=self._weights)
         self._weights[place] = weight = min(self._weights[place] + _BLEND, 1)
         self._means[place] += _BLEND / weight * (seen - self._means[place])
-        self.cost = self._fit()
+        if abs(seconds - due_s) > _CLOSE_ENOUGH * seconds:
+            self.cost = self._fit()
 
     def _fit(self) -> Cost:
         moments = self._means.T * self._weights @ self._means
