@@ -84,7 +84,7 @@ def test_prompts_are_named_while_they_wait():
 
 
 def test_the_ledger_is_named_as_its_funds_run_low_and_while_it_rests():
-    sim = ring(2, row_us=2200, hard=2, tokens=32)
+    sim = ring(2, row_us=2200, hard=2, tokens=48)
 
     sim.run_until(lambda: sim.statuses[0].draft_limit == "ledger_funds")
     sim.run_until(lambda: sim.statuses[0].draft_limit == "ledger_rests")
