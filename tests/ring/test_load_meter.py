@@ -52,8 +52,8 @@ def test_a_fixed_cost_that_chunks_overstated_is_corrected_though_every_context_i
 
 
 def windows(streams: int, rows: int, slot: int) -> StepOutput:
-    sequences, slots = np.divmod(np.arange(streams * rows, dtype=np.int32), rows)
-    return ran(streams * rows, 0)._replace(rows=Rows(sequences, slot + slots, np.ones_like(slots)))
+    sequences, slots = np.divmod(computed := np.arange(streams * rows, dtype=np.int32), rows)
+    return StepOutput(np.zeros((len(slots), 1)), Rows(sequences, slot + slots, np.ones_like(slots)), computed)
 
 
 def test_reading_a_cache_is_told_from_the_rows_that_share_it():
