@@ -13,7 +13,7 @@ from relay.backend import weight_cache
 from relay.backend.cores import cores
 from relay.backend.footprint import kv_number_bytes, packed_bytes
 from relay.backend.interface import Floats
-from relay.backend.kernels.attention import Attention
+from relay.backend.kernels.attention_scratch import Attention
 from relay.backend.kernels.delta_net import DeltaNetWeights
 from relay.backend.kernels.experts import Router
 from relay.backend.kernels.feed_forward import EXPERTS, MLP, FeedForward

@@ -27,7 +27,8 @@ if TYPE_CHECKING:
 _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."
 _IN_EIGHT_BITS = (
     "--quantize int8 would halve the weights' memory and multiply about five times as many rows a second. "
-    "It changes tokens, by about as much as Q8_0 does."
+    "--kv-cache-dtype int8 would halve the KV cache and attention's time. "
+    "They change tokens, by about as much as Q8_0 does."
 )
 # Which drafter a ring does use is told once it serves.
 _BEFORE_THE_CACHE = "A draft model that is named gets its memory before the KV cache does."

@@ -13,8 +13,21 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
+from relay.backend.interface import PAGE_SLOTS, Floats, Rows
 from relay.backend.kernels.attention_plan import Plan, plan_reads
+from relay.backend.kernels.attention_scratch import (
+    IN_PLACE,
+    PLACE,
+    START,
+    STOP,
+    TOP,
+    TOTAL,
+    Attention,
+    Scratch,
+    gather,
+    new_scratch,
+)
+from relay.backend.kernels.byte_attention import mix_bytes
 from relay.backend.kernels.byte_heads import round_query, spread
 from relay.backend.kernels.jit import inline, inner, kernel
 from relay.backend.kernels.maths import EXP_RANGE, exp, exp_of, largest
@@ -29,7 +42,7 @@ from relay.backend.kernels.simd import (
     lane,
     load,
     low_halves,
-    peek_as,
+    peek,
     prefetch,
     splat,
     store,
@@ -39,8 +52,6 @@ from relay.backend.kernels.simd import (
 )
 from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
-from relay.backend.tiles.attention import MAX_SCORED_PAGES, AttentionTiles
-from relay.backend.tiles.byte_attention import BLOCK_POSITIONS, SEGMENT_BLOCKS
 
 TASK_ROWS, TASK_QUERIES = 16, 64  # A bundle has up to the first many rows, or more to reach the second.
 CLAIMS = 8  # Each thread takes its share of the tasks in about this many runs of heads.
@@ -48,44 +59,6 @@ CLAIMS = 8  # Each thread takes its share of the tasks in about this many runs o
 PARTIAL_FLOATS, MAX_PARTIAL_FLOATS = 2**21, 2**25
 # Below this many slots times query floats, waking threads costs more than it saves.
 THREADED_PRODUCTS = 150_000
-TOP, TOTAL = -2, -1  # A partial result is its sums, and ends with its largest score and its total weight.
-# The columns of `Scratch.bounds`: a query's row and head, and its range of positions within the segment.
-# Below `IN_PLACE`, each position is in the slot of the same number.
-ROW, HEAD, START, IN_PLACE, STOP = range(5)
-
-
-class Attention(NamedTuple):
-    """The settings of one layer's attention."""
-
-    tiles: AttentionTiles
-    heads: int
-    key_heads: int
-    head_width: int
-    value_width: int
-    group: int  # How many heads a task has. They share a key head.
-    scale: float
-    piece: int  # How many of a head's numbers are rotated together, if they are rounded to bytes.
-    segment: int  # How many positions a segment has.
-    window: int  # How many positions a query sees at most.
-    windowed: bool  # Whether its keys and values are in `Slots.window_kv`.
-    first_head: int  # Where this layer's key heads start in a page.
-    sinks: Floats  # For each head, if the model has them.
-
-
-class Scratch(NamedTuple):
-    """One thread's memory, with a row for each query of a tile."""
-
-    queries: Floats
-    weights: Floats  # By slot at first, then by position.
-    paths: Ints  # The slot at each position, past those that are in place.
-    bounds: NDArray[np.int64]
-    sums: Floats
-    # The rest is for integers only.
-    value_scales: Floats  # By slot, and then by position for one query.
-    levels: NDArray[np.uint16]  # The weights, each times its value's scale, rounded...
-    units: Floats  # ...to multiples of this. Bytes have one for each block of the segment, and...
-    own_units: Floats  # ...these for the blocks that are not in place, whose...
-    entries: Ints  # ...slots are listed here.
 
 
 class Task(NamedTuple):
@@ -137,14 +110,6 @@ def _find_path(
     bounds = scratch.bounds[query]
     bounds[START], bounds[IN_PLACE], bounds[STOP] = start, min(in_place, stop), stop
     return int(scratch.paths[query, stop - 1] if in_place < stop else stop - 1)
-
-
-@inline
-def _gather(scratch: Scratch, query: int) -> None:
-    """Bring a query's scores into position order."""
-    weights, bounds = scratch.weights[query], scratch.bounds[query]
-    for position in range(bounds[IN_PLACE], bounds[STOP]):
-        weights[position] = weights[scratch.paths[query, position]]
 
 
 @inline
@@ -201,17 +166,23 @@ def _begin_tile(
     """Load a tile's queries. Returns the range of slots that they all share, and the last slot needed."""
     start = shared = scratch.weights.shape[1]
     last_slot, bounds, group = 0, scratch.bounds, how.group
+    words = min(how.head_width, how.head_width * how.tiles.number_bytes // 4 + 2)  # Of a prepared query.
     for query, number in enumerate(tile):
-        row, head = task.rows[number // group], task.first_head + number % group
-        bounds[query, ROW], bounds[query, HEAD] = row, head
+        index, within = divmod(number, group)
+        row, head = task.rows[index], task.first_head + within
+        bounds[query, PLACE] = row * group + within
         needed = _find_path(how, cache, rows, row, task.segment, scratch, query)
         start, shared = min(start, bounds[query, START]), min(shared, bounds[query, IN_PLACE])
         last_slot = max(last_slot, needed)
-        given, own, sums = x[row, head * how.head_width :], scratch.queries[query], scratch.sums[query]
-        for at in range(how.head_width):
-            own[at] = given[at]
-        for at in range(how.head_width):
-            sums[at] = 0
+        given, own = row * x.shape[1] + head * how.head_width, query * scratch.queries.shape[1]
+        for at in range(words // LANES * LANES, words):
+            store(scratch.queries, own + at, peek(x, given + at))
+        for at in range(0, words // LANES * LANES, LANES):
+            store(scratch.queries, own + at, load(x, given + at, LANES))
+        for at in range(0, how.value_width, LANES):
+            store(scratch.sums, own + at, splat(0.0, LANES))
+        for at in range(0, words * task.is_followed, LANES):
+            prefetch(x, given + group * how.head_width + at)
     paired = 1 + how.tiles.is_whole  # Integer values lie in pairs of slots.
     return start // paired * paired, shared // paired * paired, last_slot
 
@@ -237,16 +208,16 @@ def _attend_task(
         to_next = 3 * part_bytes if task.is_followed and tile.stop == count else 0
         call_tile(how.tiles.score, (*head, len(tile), *pages, queries, *weights, value_scales, to_values))
         if how.piece:
-            _mix_bytes(how, head, len(tile), task.segment, last_slot, to_next, scratch, partials)
+            mix_bytes(how, head, len(tile), last_slot, to_next, scratch, partials)
             continue
         for query in range(len(tile)):
-            _gather(scratch, query)
+            gather(scratch, query)
             top = _largest_score(scratch, query)
             if how.tiles.is_whole:
                 total = _weigh_and_round(scratch, query, start, top)
             else:
                 total = _weigh(scratch, query, start, top)
-            partial = partials[bounds[query, ROW], bounds[query, HEAD], task.segment]
+            partial = partials[bounds[query, PLACE]]
             for at in range(0, len(partial), LANES):
                 prefetch(partial, at)
             partial[TOP], partial[TOTAL] = top, total
@@ -255,7 +226,7 @@ def _attend_task(
                 how.tiles.mix, (*head, len(tile), start, shared, address(scratch.sums, 0), *mixed_by, to_next)
             )
         for query in range(len(tile)):
-            partial = partials[bounds[query, ROW], bounds[query, HEAD], task.segment]
+            partial = partials[bounds[query, PLACE]]
             _finish(how, head, scratch, query, shared, partial)
 
 
@@ -275,102 +246,6 @@ def _finish(
     for at in range(0, how.value_width, LANES):
         some = load(sums, at, LANES)
         store(partial, at, to_float(to_bits(some)) * scratch.units[query, 0] if how.tiles.is_whole else some)
-
-
-@inline
-def _mix_bytes(
-    how: Attention,
-    head: tuple[int, int, int],
-    count: int,
-    segment: int,
-    last_slot: int,
-    to_next: int,
-    scratch: Scratch,
-    partials: Floats,
-) -> None:
-    """From a tile's scores to its partial results. Blocks that are in place are summed for all at once."""
-    first_block, stop_block = last_slot, 0
-    for query in range(count):
-        bounds = scratch.bounds[query]
-        own_stop = _weigh_bytes(how, scratch, query, partials[bounds[ROW], bounds[HEAD], segment])
-        first_block, stop_block = (
-            min(first_block, bounds[START] // BLOCK_POSITIONS),
-            max(stop_block, own_stop),
-        )
-    blocks, levels = (first_block, stop_block, last_slot // PAGE_SLOTS), scratch.levels
-    weights = address(levels, 0), levels.strides[0], address(scratch.units, 0)
-    call_tile(how.tiles.mix, (*head, count, *blocks, address(scratch.sums, 0), *weights, to_next))
-    for query in range(count):
-        bounds, sums = scratch.bounds[query], scratch.sums[query]
-        if bounds[IN_PLACE] < bounds[STOP]:
-            _mix_branch(how, head, scratch, query)
-        partial = partials[bounds[ROW], bounds[HEAD], segment]
-        for at in range(0, how.value_width, LANES):
-            store(partial, at, load(sums, at, LANES))
-
-
-@inline
-def _weigh_bytes(how: Attention, scratch: Scratch, query: int, partial: Floats) -> int:
-    """Returns where its blocks that are in place stop. The others' units move to `own_units`."""
-    bounds, scales, units = scratch.bounds[query], scratch.value_scales, scratch.units[query]
-    start, in_place, stop = bounds[START], bounds[IN_PLACE], bounds[STOP]
-    if in_place < stop:
-        _gather(scratch, query)
-        for at in range(start, in_place, LANES):
-            store(scales[1], at, load(scales, at, LANES))
-        for position in range(in_place, stop):
-            scales[1, position] = scales[0, scratch.paths[query, position]]
-    for at in range(0, len(partial), LANES):
-        prefetch(partial, at)
-    given = address(scratch.weights[query], 0), address(scales[1 if in_place < stop else 0], 0)
-    results = address(scratch.levels[query], 0), address(units, 0), address(partial, len(partial) + TOP)
-    call_tile(how.tiles.weigh, (start, stop, *given, *results))
-    if in_place == stop:
-        return int((stop - 1) // BLOCK_POSITIONS + 1)
-    for index in range(in_place // BLOCK_POSITIONS % SEGMENT_BLOCKS, SEGMENT_BLOCKS):
-        scratch.own_units[query, index], units[index] = units[index], 0
-    return int(in_place // BLOCK_POSITIONS)
-
-
-@inline
-def _mix_branch(how: Attention, head: tuple[int, int, int], scratch: Scratch, query: int) -> None:
-    """Add a query's blocks that are not wholly in place."""
-    bounds, entries, path = scratch.bounds[query], scratch.entries, scratch.paths[query]
-    in_place, stop = bounds[IN_PLACE], bounds[STOP]
-    for block in range(in_place // BLOCK_POSITIONS, (stop - 1) // BLOCK_POSITIONS + 1):
-        position, count = max(block * BLOCK_POSITIONS, bounds[START]), 0
-        while position < min(stop, (block + 1) * BLOCK_POSITIONS):
-            slot, word = position, peek_as(scratch.levels[query], position // 4 * 2, np.uint32)
-            if position % 4 == 0 and position + 4 <= in_place:
-                position += 4
-            else:
-                slot = position if position < in_place else path[position]
-                word = np.uint32((word >> 8 * (position % 4) & 255) << 8 * (slot % 4))
-                position += 1
-            entries[count, 0], entries[count, 1] = slot // 4, word
-            count += 1
-        unit = address(scratch.own_units[query], block % SEGMENT_BLOCKS)
-        call_tile(
-            how.tiles.mix_path, (*head, 1, address(entries, 0), count, address(scratch.sums[query], 0), unit)
-        )
-
-
-@kernel
-def _new_scratch(how: Attention, last_slot: int) -> Scratch:
-    slots = (last_slot // PAGE_SLOTS + MAX_SCORED_PAGES + 1 | 1) * PAGE_SLOTS
-    queries, whole_slots = how.tiles.queries, slots * how.tiles.is_whole
-    return Scratch(
-        np.zeros((queries, how.head_width), np.float32),
-        np.empty((queries, slots), np.float32),
-        np.empty((queries, slots), np.int32),
-        np.empty((queries, 5), np.int64),
-        np.zeros((queries + LANES, how.head_width), np.float32),  # Read in whole vectors.
-        np.empty((2, whole_slots), np.float32),
-        np.empty((queries, whole_slots), np.uint16),
-        np.zeros((queries, SEGMENT_BLOCKS), np.float32),
-        np.empty((queries, SEGMENT_BLOCKS), np.float32),
-        np.empty((BLOCK_POSITIONS, 2), np.int32),
-    )
 
 
 @inner
@@ -393,7 +268,7 @@ def _walk_tasks(
         for run in range(plan.bundles[bundle], plan.bundles[bundle + 1]):
             own = plan.rows[plan.runs[run] : plan.runs[run + 1]]
             task = Task(own, first_head, plan.segments[bundle], is_followed)
-            _attend_task(how, cache, rows, x, task, scratch, partials)
+            _attend_task(how, cache, rows, x, task, scratch, partials[task.segment, first_head // how.group])
         ticket = ticket + 1 if has_more else take_tickets(tickets, claim)
 
 
@@ -409,20 +284,21 @@ def _attend_tasks(
     claim: int,
     tickets: Tickets,
 ) -> None:
-    _walk_tasks(how, cache, rows, x, partials, plan, _new_scratch(how, last_slot), claim, tickets)
+    _walk_tasks(how, cache, rows, x, partials, plan, new_scratch(how, last_slot), claim, tickets)
 
 
 @for_each
 def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Floats, out: Floats) -> None:
     """Merge the segments' partial results, for one group of a row's heads."""
-    (row, first_head), width = divmod(index * how.group, how.heads), how.value_width
+    (group, row), width = divmod(index, len(out)), how.value_width
     position = position_of(cache, rows, row)
     first, stop = _first_position(how, position) // how.segment, position // how.segment + 1
-    for head in range(first_head, first_head + how.group):
-        sums = partials[row, head, first]
+    for within in range(how.group):
+        head, place = group * how.group + within, row * how.group + within
+        sums = partials[first, group, place]
         top, total = sums[TOP], sums[TOTAL]
         for segment in range(first + 1, stop):
-            partial = partials[row, head, segment]
+            partial = partials[segment, group, place]
             new_top = partial[TOP] if partial[TOP] > top else top
             kept, added = exp_of(top - new_top), exp_of(partial[TOP] - new_top)
             for at in range(0, width, LANES):
@@ -434,7 +310,9 @@ def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Float
             spread(sums[:width], how.piece)
             total *= np.float32(how.piece)
         result = out[row, head * width :]
-        for at in range(width):
+        for at in range(0, width // LANES * LANES, LANES):
+            store(result, at, load(sums, at, LANES) / total)
+        for at in range(width // LANES * LANES, width):
             result[at] = sums[at] / total
 
 
@@ -453,7 +331,7 @@ def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, thr
     row_floats = shape[0] * shape[1] * shape[2]
     whole_tasks = task_rows * max(1, sequences * PARTIAL_FLOATS // (task_rows * row_floats))
     batch = min(len(x), whole_tasks, max(1, MAX_PARTIAL_FLOATS // row_floats))
-    partials = np.empty((batch, shape[0], shape[1], shape[2]), np.float32)
+    partials = np.empty((shape[1], groups, batch * how.group, shape[2]), np.float32)  # A task's lie together.
     for start in range(0, len(x), max(1, batch)):
         stop = min(start + batch, len(x))
         some = Rows(rows.sequences[start:stop], rows.slots[start:stop], rows.parent_offsets[start:stop])

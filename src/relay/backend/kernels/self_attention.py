@@ -9,7 +9,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.interface import Floats, Rows
-from relay.backend.kernels.attention import Attention, attend, prepare_query
+from relay.backend.kernels.attention import attend, prepare_query
+from relay.backend.kernels.attention_scratch import Attention
 from relay.backend.kernels.byte_heads import spread
 from relay.backend.kernels.jit import kernel
 from relay.backend.kernels.maths import sigmoid
