@@ -95,6 +95,16 @@ def flap(sim: Simulation) -> str:
     return f"cut {here} from {there} for 1 s in every 4"
 
 
+def cut_two_cities(sim: Simulation) -> str:
+    """From each other, one way or both, until healing."""
+    here, there = sim.rng.sample(sim.profile.sites, 2)
+    is_one_way = sim.rng.random() < 0.5
+    sim.network.cut(
+        [*sim.between_cities(here, there), *([] if is_one_way else sim.between_cities(there, here))]
+    )
+    return f"cut {here} from {there}{' one way' * is_one_way}, until healing"
+
+
 def cut_cities(sim: Simulation) -> str:
     """One from the rest, or each from every other."""
     site = sim.rng.choice([None, sim.rng.choice(sim.profile.sites)])
@@ -286,6 +296,7 @@ def flood_through(sim: Simulation, gateway: str, streams: int = 100) -> list[Str
     return [Stream(job, sim.clock, pick, sim.clock.now_s, retries=False) for job in jobs]
 
 
+PATH_FAULTS = (cut_two_cities, cut_link, flap)
 CELL_FAULTS = (lose_cell, fill_cell)
 FAULTS: tuple[Callable[[Simulation], str], ...] = (
     *(crash, lose_city, pause, stall, drain, cancel),

@@ -1,13 +1,14 @@
 """Connections between processes, with a profile's delay, jitter and bandwidth.
 
 As with TCP, a connection delivers in order, holds its frames through a cut, and loses them only when it
-breaks.
+breaks. If the network `forwards`, one that has no direct path goes through a third node, as soon as a real
+link would. That is a model of `relay.transport.paths`, whose own tests use real sockets.
 """
 
 import asyncio
 import itertools
 from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from random import Random
 from typing import NamedTuple, cast
@@ -17,6 +18,7 @@ from relay.testbed.profile import Profile
 from relay.transport.connection import Callbacks, Connection, OnChange, OnFrame, Priority, Redialer
 from relay.transport.datagrams.link import LinkStats
 from relay.transport.frames import check_size
+from relay.transport.paths.switch import HEAD_START_S
 from relay.transport.tls import Holder
 from tools.simulator.message_faults import MessageFaults
 from tools.simulator.virtual_time import Clock, Process, raise_failure
@@ -24,6 +26,7 @@ from tools.simulator.virtual_time import Clock, Process, raise_failure
 LOCAL_DELAY_S = 0.0001
 HANDSHAKE_DELAYS = 4  # A round trip for TCP, and one for TLS.
 PACKET_BYTES = 1400
+MOVE_S = 0.5  # From a cut until a link is on another way.
 
 Direction = tuple[str | None, str | None]  # From one name to another. None is everyone.
 
@@ -44,9 +47,7 @@ class End:
     """Stands in for `Connection`: one process's end of one."""
 
     other: "End"
-    stats = LinkStats(0, 0, 0, 0, 0, 0, 0)  # No packets are counted here, and no link needs warming up.
     has_used_datagrams = False
-    forwarder = None
 
     def __init__(self, network: "Network", side: Listener, number: int) -> None:
         self.process, self.number = side.process, number
@@ -62,6 +63,17 @@ class End:
         return self.other._side.holder
 
     @property
+    def forwarder(self) -> str | None:
+        way = self._network.way(self.process, self.other.process)
+        return way[1].name if len(way) > 2 else None
+
+    @property
+    def stats(self) -> LinkStats:
+        """No packets are counted here, and no link needs warming up."""
+        way = self._network.way(self.process, self.other.process)
+        return LinkStats(0, 2 * self._network.length_s(way) if len(way) > 2 else 0, 0, 0, 0, 0, 0)
+
+    @property
     def unsent_bytes(self) -> int:
         return self.other._awaited_bytes
 
@@ -70,7 +82,7 @@ class End:
             return
         check_size(len(frame))
         network = self._network
-        arrival_s = network.arrival_s(self.process, self.other.process, len(frame))
+        arrival_s = network.arrival_by_any_way_s(self.process, self.other.process, len(frame))
         if "front" in (self.holder.role, self._side.holder.role):
             return self.other._expect(frame, arrival_s)
         in_turn, strays, held_s = network.message_faults.fate(self.process.name, frame)
@@ -123,7 +135,7 @@ class End:
         self.drain()
 
     def drain(self) -> None:
-        while self._incoming and self._network.reaches(self.other.process, self.process):
+        while self._incoming and self._network.carries(self.other.process, self.process):
             frame = self._incoming.popleft()
             self._awaited_bytes -= len(frame or b"")
             if frame is None:
@@ -142,7 +154,11 @@ class Network:
         self.strangers: set[Process] = set()  # They have other weights, so their links are rightly refused.
         self.impairments: dict[str, Impairment] = {}  # By name.
         self.detours_s: dict[tuple[str, str], float] = {}  # From one name to another.
+        self.forwards = False
+        self.dials_only: Callable[[str], bool] = lambda _name: False
+        self.with_trunks: dict[str, Process] = {}  # By name: those that know of the pool's workers.
         self._cuts: set[Direction] = set()
+        self._moved_s = 0.0
         self._free_s: dict[tuple[str, str], float] = defaultdict(float)
         self._numbers = itertools.count()
         self._delays_s = {
@@ -165,6 +181,37 @@ class Network:
             sent_s += impairment.delay_s + 2 * delay_s * self._resendings(frame_bytes, impairment.loss_share)
         return sent_s + delay_s + self.detours_s.get((source.name, target.name), 0)
 
+    def arrival_by_any_way_s(self, source: Process, target: Process, frame_bytes: int) -> float:
+        if len(way := self.way(source, target)) < 3:
+            return self.arrival_s(source, target, frame_bytes)
+        return sum(self.arrival_s(*hop, frame_bytes) for hop in itertools.pairwise(way)) - self.clock.now_s
+
+    def length_s(self, way: Iterable[Process]) -> float:
+        return sum(self.delay_s(a.site, b.site) for a, b in itertools.pairwise(way))
+
+    def way(self, a: Process, b: Process) -> tuple[Process, ...]:
+        """The shortest, with both its ends. Empty if there is none, or if nothing is forwarded."""
+        if not (self.forwards and self.with_trunks.get(a.name) is a and self.with_trunks.get(b.name) is b):
+            return ()
+        if self._are_joined(a, b):
+            return a, b
+        thirds = (each for each in self.with_trunks.values() if each.running and each not in (a, b))
+        ways = ((a, each, b) for each in thirds if self._are_joined(a, each) and self._are_joined(each, b))
+        return min(ways, key=self.length_s, default=())
+
+    def _are_joined(self, a: Process, b: Process) -> bool:
+        return self._can_dial(a, b) or self._can_dial(b, a)
+
+    def _can_dial(self, a: Process, b: Process) -> bool:
+        return self.reaches(a, b) and self.reaches(b, a) and not self.dials_only(b.name)
+
+    def carries(self, source: Process, target: Process) -> bool:
+        if self.reaches(source, target) and not (
+            self.dials_only(source.name) and self.dials_only(target.name)
+        ):
+            return True
+        return self.clock.now_s >= self._moved_s and bool(self.way(source, target))
+
     def _resendings(self, frame_bytes: int, loss_share: float) -> int:
         """There is no parity here, so a frame waits a round trip for each."""
         packets, rounds = frame_bytes // PACKET_BYTES + 1, 0
@@ -172,10 +219,10 @@ class Network:
             rounds += 1
         return rounds
 
-    def connect(self, caller: Listener, address: str) -> End | None:
+    def connect(self, caller: Listener, address: str, *, may_call: bool = False) -> End | None:
         callee = self.listeners[address]
         a, b = caller.process, callee.process
-        if not (b.running and self.reaches(a, b) and self.reaches(b, a)):
+        if not (b.running and (self._can_dial(a, b) or (may_call and self.way(a, b)))):
             return None
         ours, theirs = (End(self, side, next(self._numbers)) for side in (caller, callee))
         ours.other, theirs.other = theirs, ours
@@ -198,6 +245,7 @@ class Network:
 
     def cut(self, directions: Iterable[Direction]) -> None:
         self._cuts.update(directions)
+        self._moved_s = self.clock.now_s + MOVE_S
 
     def mend(self, directions: Iterable[Direction]) -> None:
         self._cuts = self._cuts.difference(directions)
@@ -212,10 +260,16 @@ class Network:
 
 class VirtualDialer(Redialer):
     def __init__(
-        self, network: Network, process: Process, holder: Holder, address: str, callbacks: Callbacks
+        self,
+        network: Network,
+        process: Process,
+        holder: Holder,
+        address: str,
+        name: str | None,
+        callbacks: Callbacks,
     ) -> None:
         super().__init__(**callbacks)
-        self._network, self._address = network, address
+        self._network, self._address, self._name = network, address, name
         self._side = Listener(process, holder, self._on_frame, self._ended)
         self._task.add_done_callback(raise_failure)
 
@@ -224,5 +278,9 @@ class VirtualDialer(Redialer):
             return
         sites = self._side.process.site, callee.process.site
         await asyncio.sleep(HANDSHAKE_DELAYS * self._network.delay_s(*sites))
-        if end := self._network.connect(self._side, self._address):
+        end = self._network.connect(self._side, self._address)
+        if not end and self._name and self._network.forwards:
+            await asyncio.sleep(HEAD_START_S)
+            end = self._network.connect(self._side, self._address, may_call=True)
+        if end:
             self._opened(end.as_connection)

@@ -70,12 +70,13 @@ class VirtualHost:
         return client.Etcd([ETCD], lambda _: cast(endpoint.Endpoint, Endpoint(self.server, self.process)))
 
     def know(self, workers: Iterable[Peer], plans: Iterable[Plan]) -> None:
-        """The network finds forwarders by itself."""
+        if any(workers):
+            self._network.with_trunks[self.process.name] = self.process
 
     def dial(
         self, address: str, name: str | None = None, *, datagrams: bool, **callbacks: Unpack[Callbacks]
     ) -> Redialer:
-        dial = partial(VirtualDialer, self._network, self.process, self._holder, address, callbacks)
+        dial = partial(VirtualDialer, self._network, self.process, self._holder, address, name, callbacks)
         return self.process.loop.within(dial)
 
     async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:

@@ -5,7 +5,7 @@ and a recovery, so far as its cluster can have them, and fails if one never come
 """
 
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from random import Random
 from typing import Any, NamedTuple
 
@@ -19,7 +19,15 @@ from relay.testbed.profile import CITIES, Profile
 from relay.worker.loading import Loaded
 from tools.random_model import LayerKinds
 from tools.simulator.client import NO_ROOM, Stream
-from tools.simulator.faults import CELL_FAULTS, EXTRA_FAULTS, FAULTS, heal, plan_a_move, spoil_disk
+from tools.simulator.faults import (
+    CELL_FAULTS,
+    EXTRA_FAULTS,
+    FAULTS,
+    PATH_FAULTS,
+    heal,
+    plan_a_move,
+    spoil_disk,
+)
 from tools.simulator.jobs import Jobs
 from tools.simulator.models import tiny_checkpoint, toy_checkpoint
 from tools.simulator.nodes import cell_of
@@ -36,6 +44,8 @@ FIRST_SEED_WITH_FRONTS = 30_000  # From this one on, every second run has fronts
 FIRST_SEED_WITH_CELLS, MAX_CELL_FAULTS = 60_000, 3  # From this one on, those have several cells.
 # In these, so many machines are first lost that the rings must shrink, and every ring must grow back.
 SHRINKING_SEEDS = range(100_000, 200_000)
+# From this one on, links are forwarded and more of them are cut, and a share of the workers can only dial.
+FIRST_FORWARDING_SEED, MAX_PATH_FAULTS, DIALLING_SHARES = 2 * 10**7, 3, (0, 0.5, 1)
 FIRST_SEED_WITH_DEAD_ENDS = 10**7  # From here on, some streams must end with `invalid_output`.
 FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
@@ -178,6 +188,7 @@ class RandomRun:
             capacity_pages=rng.choice([32, 80, 1024]),
             stall_s=rng.choice([3, 60]),
             **self._scarcity(seed),
+            **self._paths(seed),
         )
         self._tell(
             f"{sim.rings} rings of {sim.stages}, {sim.spares} spares a city, standby {sim.standby}, "
@@ -194,6 +205,16 @@ class RandomRun:
             "pages_of": lambda name: Random(f"{seed} {name}").choice([LEAST_PAGES, 40, *[2**20] * 4]),
             "slowness_of": lambda name: Random(f"{name} {seed}").choice([1, 1, 1.5, 3]),
             "max_queue_s": self._rng.choice([1, 300]),
+        }
+
+    def _paths(self, seed: int) -> dict[str, Any]:
+        if seed < FIRST_FORWARDING_SEED:
+            return {}
+        share = self._rng.choice(DIALLING_SHARES)
+        self._tell(f"links are forwarded, and {share:.0%} of the workers can only dial")
+        return {
+            "forwards": True,
+            "dials_only": cache(lambda name: Random(f"{seed} dials {name}").random() < share),
         }
 
     def _with_oracle_drafter(self, layers: range, loaded: Loaded) -> Loaded:
@@ -337,6 +358,8 @@ class RandomRun:
         for _ in range(own.randint(1, MAX_MOVES) if sim.seed >= FIRST_MOVING_SEED else 0):
             sim.clock.after(own.uniform(0, FAULTY_S), partial(self._inject, partial(plan_a_move, rng=own)))
         for fault in own.choices(CELL_FAULTS, k=own.randint(1, MAX_CELL_FAULTS) if sim.cells > 1 else 0):
+            sim.clock.after(own.uniform(0, burst_s), partial(self._inject, fault))
+        for fault in own.choices(PATH_FAULTS, k=own.randint(1, MAX_PATH_FAULTS)) if sim.forwards else ():
             sim.clock.after(own.uniform(0, burst_s), partial(self._inject, fault))
         sim.run_for(FAULTY_S + rng.choice([0, 0, FAULTY_S]))
 

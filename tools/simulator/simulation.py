@@ -85,6 +85,9 @@ class Simulation:
     max_queue_s: float = ServingOptions.max_queue_s
     min_stream_speed: float = 0
     suspect_after_s: float = ServingOptions.suspect_after_s
+    # Off, so that a test can break a ring with one cut, as several would where links are forwarded.
+    forwards: bool = False
+    dials_only: Callable[[str], bool] = lambda _name: False  # Of a worker. Needs `forwards`.
     tell: Callable[[str], object] | None = None  # It is given what the nodes log.
 
     def __post_init__(self) -> None:
@@ -94,6 +97,8 @@ class Simulation:
         random.seed(self.seed)  # The nodes draw their pauses between retries from it.
         self.clock, self.rng = Clock(), Random(self.seed)
         self.network = Network(self.clock, self.profile, self.rng)
+        self.network.forwards = self.forwards
+        self.network.dials_only = lambda name: name in self.workers and self.dials_only(name)
         self.etcd = Etcd(self.network)
         # Each stands for a prefix.
         self.etcds = {"": self.etcd} | {
