@@ -103,6 +103,14 @@ def test_only_a_far_slower_path_is_left() -> None:
     assert (slower.ways, far_slower.ways) == ([], ["near"])
 
 
+def test_an_earlier_cut_does_not_keep_a_link_on_a_far_slower_path() -> None:
+    (sender := Sender(near=0.16)).run(3, CUT)
+    sender.run(20)
+    sender.run(5, 0.6)
+
+    assert sender.ways == ["near", OWN, "near"]
+
+
 def test_a_paused_peer_moves_nothing() -> None:
     sender = Sender(near=0.16)
     for pause_s in (0.3, 0.7, 1.1, 4):

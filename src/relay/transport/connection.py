@@ -113,6 +113,10 @@ class Connection(asyncio.Protocol):
         """To whom the peer's certificate was issued."""
         return holder_of(self._transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
 
+    @property
+    def local_host(self) -> str:
+        return str(self._transport.get_extra_info("sockname")[0])
+
     def hand_over(self, on_frame: OnFrame, on_close: OnChange) -> None:
         self._on_frame, self._on_close = on_frame, on_close
 

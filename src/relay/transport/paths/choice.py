@@ -111,10 +111,11 @@ class Chooser:
 
     def _best(self, now: _Round, now_s: float) -> Way:
         """A forwarder must be proven too: the way to it may be the very path that flaps."""
+        hold_s = 0 if self.way == self._direct[0] else self._hold_s
         proven_s = {
             way: round_trip_s
             for way, round_trip_s in now.echoes_s.items()
-            if way == self.way or now_s - self._sound_since_s.get(way, now_s) >= self._hold_s
+            if way == self.way or now_s - self._sound_since_s.get(way, now_s) >= hold_s
         } or now.echoes_s
         fastest = min(proven_s, key=proven_s.__getitem__)
         for way in self._direct:

@@ -26,7 +26,8 @@ FORWARDED = "link is forwarded"  # In the log.
 WINDOW_BYTES = 4 << 20  # Undelivered, by trunks. It fills a round trip of 0.25 s at 130 Mbit/s.
 
 _RECORD, _PROBE, _ECHO = b"R", b"P", b"E"
-_ROUND = struct.Struct("!Q")
+_ROUND = struct.Struct("!Q")  # A probe's number. Its sender's address follows.
+_MAX_ADDRESS_BYTES = 80
 
 log = structlog.get_logger()
 
@@ -124,8 +125,9 @@ class Steering:
             # The way that it came by works, which ours may not.
             if receipt := self._link.take_receipt():
                 reply(self._seal(_RECORD + receipt))
-        elif kind == _PROBE and len(body) == _ROUND.size:
-            reply(self._seal(_ECHO + body))
+        elif kind == _PROBE and _ROUND.size <= len(body) <= _ROUND.size + _MAX_ADDRESS_BYTES:
+            reply(self._seal(_ECHO + body[: _ROUND.size]))
+            self._trunks.hear_of(self.peer, body[_ROUND.size :].decode(errors="ignore"))
         elif kind == _ECHO and len(body) == _ROUND.size:
             self._perform(self._chooser.on_echo(way, _ROUND.unpack(body)[0], self._backlog, time.monotonic()))
         else:
@@ -137,7 +139,7 @@ class Steering:
         if action is Action.RESEND:
             self._link.resend(time.monotonic(), by_trunk=self._chooser.way != OWN)
         elif action is Action.PROBE:
-            probe = _PROBE + _ROUND.pack(self._chooser.round)
+            probe = _PROBE + _ROUND.pack(self._chooser.round) + self._trunks.address.encode()
             self._shell.write_note(self._seal(probe))
             self._shell.send_note(self._seal(probe))  # After a cut, TCP may back off for minutes.
             for way in self._trunks.ways_to(self.peer, self._chooser.way):

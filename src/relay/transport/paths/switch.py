@@ -92,6 +92,7 @@ class Switch:
             on_close(connection)
 
         self._listener = await listen(host, port, self.credentials, on_first_frame, on_close, trusting=False)
+        self.trunks.port = port
         self._accept = partial(self._listener.connection, on_frame, on_answered_close)
 
     def close(self) -> None:

@@ -20,6 +20,7 @@ from relay.transport.backoff import Backoff
 from relay.transport.connection import Connection, allowances, connect
 from relay.transport.datagrams.link import LinkStats
 from relay.transport.frames import FrameError
+from relay.transport.tcp import is_loopback, join_address
 from relay.transport.tls import Credentials
 
 TRUNK_MARK = b"\xc1relay trunk"  # Its dialer's first frame. No MessagePack value begins with that byte.
@@ -65,6 +66,7 @@ class _Dialling:
 
     backoff: Backoff = field(default_factory=partial(Backoff, FIRST_REST_S, LONGEST_REST_S))
     failures: int = 0
+    other_address: str = ""
     rests_until_s: float = -math.inf
     attempt: asyncio.Task[None] | None = None
     trunk: Connection | None = None
@@ -85,6 +87,18 @@ class Trunks:
         self._forwarders: list[str] = []
         self._vouched_s: dict[str, float] = {}
         self._timer: asyncio.TimerHandle | None = None
+        self.port = 0  # At which this node listens...
+        self._host = ""  # ...and where its newest trunk leaves from.
+
+    @property
+    def address(self) -> str:
+        """Its own as it is now, which may not be the one that it registered with. Empty if not known."""
+        return join_address(self._host, self.port) if self._host and self.port else ""
+
+    def hear_of(self, name: str, address: str) -> None:
+        """That node's `address`, in its own words. It is tried in turn with the registered one."""
+        if name in self._nodes and address:
+            self._dialling[name].other_address = address
 
     def know(self, pool_id: str, pool: Pool) -> None:
         """A pool with no nodes is forgotten."""
@@ -192,7 +206,7 @@ class Trunks:
         if (dialling := self._dialling.get(name)) and dialling.trunk is trunk:
             # Opening proves little: under TLS 1.3 a refused client learns so only afterwards.
             if time.monotonic() - dialling.opened_s > LONGEST_REST_S:
-                self._dialling[name] = _Dialling()
+                self._dialling[name] = _Dialling(other_address=dialling.other_address)
             else:
                 self._rest(dialling)
 
@@ -245,6 +259,7 @@ class Trunks:
             self.adopt(trunk)
             if trunk.is_open:
                 dialling.trunk, dialling.opened_s = trunk, time.monotonic()
+                self._host = self._host if is_loopback(trunk.local_host) else trunk.local_host
 
         make = partial(
             Connection,
@@ -254,7 +269,8 @@ class Trunks:
             self._on_close,
             allowances=self._allowances,
         )
-        await connect(node.address, self._credentials, self._proxy, make, datagrams=pool.datagrams)
+        address = (dialling.failures % 2 and dialling.other_address) or node.address
+        await connect(address, self._credentials, self._proxy, make, datagrams=pool.datagrams)
         dialling.attempt = None
         if dialling.opened_s == math.inf:
             self._rest(dialling)
