@@ -147,6 +147,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [A link sends what its path can carry](thin-links.md). A full trickle gets a window of two packets and no parity.
 - [A lost packet costs no round trip](lossy-links.md). UDP with Reed-Solomon parity keeps full speed at 1% loss, where
   TCP kept a quarter.
+- [Two nodes talk if any path joins them](other-paths.md). A link keeps its keys and its blocks, and moves to a third node
+  in 0.6 s. No library fitted, and NAT is not punched.
 - [The link emulator](link-emulator.md). A proxy of our own emulates the cities without root, and real packets check it.
 
 ## Failures
