@@ -124,6 +124,8 @@ class Trunks:
         """It is a forwarder of last resort, for a pool in which few workers can be dialled, or none."""
         self._gateways = [gateway, *(each for each in self._gateways if each.name != gateway.name)][:GATEWAYS]
         self._list_nodes()
+        self._dialling[gateway.name].rests_until_s = -math.inf  # It has just answered.
+        self._look()
 
     def _list_nodes(self) -> None:
         self._nodes = {
