@@ -4,6 +4,7 @@ Every connection begins with who we are and the plan that we act on. So a peer a
 generation before it sees any message of it, however far behind its own news is.
 """
 
+import math
 from collections.abc import Callable, Container
 from functools import partial
 from itertools import islice
@@ -127,11 +128,11 @@ class Links:
     def forwarded(self) -> tuple[Forwarded, ...]:
         """The links that are working through a third node."""
         found = (
-            Forwarded(peer, via, round(stats.round_trip_s * 1000))
+            Forwarded(peer, via, math.ceil(stats.round_trip_s * 1000))
             for peer, (connection, *_) in self._open.items()
             if (via := connection.forwarder) and (stats := connection.stats) and self.hears(peer)
         )
-        return tuple(islice(found, MAX_STAGES))
+        return tuple(islice((each for each in found if each.round_trip_ms), MAX_STAGES))
 
     def heartbeat(self, now_s: float) -> None:
         for peer, link in self._open.items():

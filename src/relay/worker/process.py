@@ -60,6 +60,7 @@ DRAIN_LIMIT_S = 600.0
 FULL_DISK_BYTES = 16 * 2**20
 _DISK_EVERY_S = 2.0
 _HEARTBEATS_TO_BE_HEARD = 4
+_LEAST_GAIN_MS = 30
 _YOUNG_OBJECTS = 20_000  # The GC's first threshold. A step makes thousands of objects, which soon die.
 
 Chore = Callable[[], Coroutine[None, None, None]]
@@ -211,9 +212,13 @@ async def _keep_pulsing(engine: Engine, timing: Timing) -> None:
         await asyncio.sleep(HEARTBEAT_S)
 
 
-def _ways(forwarded: tuple[Forwarded, ...]) -> list[tuple[Peer, str]]:
-    """Without their round trips, which change all the time."""
-    return [(each.to, each.via) for each in forwarded]
+def _are_alike(now: tuple[Forwarded, ...], published: tuple[Forwarded, ...]) -> bool:
+    """Round trips change all the time, and records go to etcd. So a record keeps near the least."""
+    return len(now) == len(published) and all(
+        (a.to, a.via) == (b.to, b.via)
+        and b.round_trip_ms - _LEAST_GAIN_MS < a.round_trip_ms < 3 * b.round_trip_ms + _LEAST_GAIN_MS
+        for a, b in zip(now, published, strict=True)
+    )
 
 
 class Worker:
@@ -310,7 +315,7 @@ class Worker:
             if suspicions != self.membership.member.suspicions:
                 log.warning("neighbours", silent=[each.suspect.name for each in suspicions])
                 self.membership.publish(suspicions=suspicions)
-            if _ways(forwarded := self.links.forwarded) != _ways(self.membership.member.forwarded):
+            if not _are_alike(forwarded := self.links.forwarded, self.membership.member.forwarded):
                 self.membership.publish(forwarded=forwarded)
             await asyncio.sleep(HEARTBEAT_S)
 

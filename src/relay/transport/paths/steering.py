@@ -63,9 +63,9 @@ class Steering:
 
     @property
     def stats(self) -> LinkStats:
-        """Those of the first hop, with the whole way's round trip."""
+        """Those of the first hop, with the whole way's round trip. That is zero until it is known."""
         first_hop = self._trunks.stats(self._chooser.way) or self._link.stats._replace(packet_bytes=0)
-        return first_hop._replace(round_trip_s=self._chooser.round_trip_s or first_hop.round_trip_s)
+        return first_hop._replace(round_trip_s=self._chooser.round_trip_s) if self.forwarder else first_hop
 
     @property
     def room_bytes(self) -> int:
