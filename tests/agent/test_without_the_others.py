@@ -9,6 +9,7 @@ from relay.agent.admin.removal import remove
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.join import enrolment
 from relay.cluster.roster import Roster
+from relay.options import NodeOptions
 
 
 def test_a_removal_that_is_forced_does_not_ask_for_the_lock() -> None:
@@ -27,6 +28,8 @@ def test_a_gateway_makes_its_damaged_identity_again_with_nobody_in_reach(tmp_pat
     (tmp_path / "identity.json").write_bytes(b"\0")
     nowhere = Mock(spec=["pin", "addresses"], pin=before.pin, addresses=[])
 
-    startup._get_admitted(folder, nowhere, None, Mock(advertise="127.0.0.1"), 0, Mock(spec=[]), "gateway")
+    startup._get_admitted(
+        folder, nowhere, NodeOptions(), Mock(advertise="127.0.0.1"), 0, Mock(spec=[]), "gateway"
+    )
 
     assert folder.identity == before
