@@ -150,6 +150,8 @@ class Plan(Struct, frozen=True, tag=True):
     # If it has fewer stages than were asked for: the workers that it last had them all on.
     former: Annotated[tuple[Peer, ...], Meta(max_length=MAX_STAGES)] = ()
 
+    is_reordered: bool = False  # Its workers have changed places, to avoid a link that was forwarded.
+
     @property
     def next_stages(self) -> tuple[StageSpec, ...]:
         return self.next.stages if self.next else ()

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 from relay.cluster.plan import Member, Plan, View
 from relay.control.fingerprint import differences
 from relay.control.planner.decision import eligible_workers
+from relay.control.planner.forming import most_that_fit
 from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import shortfall
 from relay.gateway.interface import Problem
@@ -36,7 +37,7 @@ def diagnose(view: View, settings: Settings) -> Problem:
     plans = [plan for _, plan in sorted(view.plans.items()) if plan.stages]
     if settings.stages == 1 and not everyone:
         return Problem("waiting for a worker to start, or after --no-worker to join")
-    if len(workers) < settings.stages:
+    if len(workers) < settings.stages and not (plans and most_that_fit(workers, workers, settings)):
         return _too_few(everyone, workers, settings)
     if plans:
         return _ring_is_down(plans[0], view)
@@ -73,7 +74,7 @@ def _missing_sites(workers: Sequence[Member], settings: Settings) -> str:
 def _ring_is_down(plan: Plan, view: View) -> Problem:
     alive = {member.peer for member in view.members.values()}
     if lost := [spec.worker.name for spec in plan.stages if spec.worker not in alive]:
-        advice = "if no spare takes over, add one that has the memory for those layers"
+        advice = "if no spare takes over, and the others cannot share its layers, add a machine"
         return Problem(f"a stage is lost; {advice}", f"ring {plan.ring} has lost {', '.join(lost)}; {advice}")
     unheard = [
         f"{_where(member)} does not hear {each.suspect.name} ({each.suspect.address})"

@@ -219,6 +219,10 @@ class Rings:
         return self._placer.monitor.observe().unheard_s
 
     @property
+    def planning(self) -> Settings:
+        return self._planning
+
+    @property
     def next_ring(self) -> str | None:
         return why_no_new_ring(self.view, self._planning)
 

@@ -47,6 +47,7 @@ class RingSummary(Struct, frozen=True):
     report: dict[str, Any] | None
     twin: int | None = None  # The ring that mirrors it.
     pool: str | None = None  # Each pool numbers its own rings.
+    missing_stages: int = 0  # It has shrunk by so many.
 
 
 class LinkSummary(Struct, frozen=True):

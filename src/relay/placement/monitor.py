@@ -102,7 +102,8 @@ class Monitor:
         """The largest KV cache of the open rings that keep their workers, and of the rings that do not."""
         staying_slots = leaving_slots = 0
         for ring in self.rings.values():
-            if ring.plan.next or any(spec.worker in self._draining for spec in ring.plan.stages):
+            is_shrinking = ring.plan.next and ring.plan.next.capacity_pages < ring.plan.capacity_pages
+            if is_shrinking or any(spec.worker in self._draining for spec in ring.plan.stages):
                 leaving_slots = max(leaving_slots, ring.slots)
             elif ring.is_open:
                 staying_slots = max(staying_slots, ring.slots)

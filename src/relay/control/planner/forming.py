@@ -70,6 +70,11 @@ def split_again(
     return _with_named_homes(decision, plan)
 
 
+def in_this_order(ring: int, workers: Sequence[Member], settings: Settings) -> Plan | None:
+    ranges = split(workers, settings)
+    return structs.replace(_plan(ring, workers, ranges, settings), is_reordered=True) if ranges else None
+
+
 def _in_former_places(former: Sequence[Peer], workers: Sequence[Member]) -> list[Member]:
     """Each keeps its place, and so most of its layers and pages. A newcomer takes one in its own city."""
     places, left = dict[int, Member](), list(workers)

@@ -12,7 +12,7 @@ from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over, lacks_a_worker
 from relay.control.planner.liveness import Liveness
-from relay.control.planner.repair import is_broken, is_restarting, merge, repair, reshape
+from relay.control.planner.repair import is_broken, is_restarting, merge, patience_s, repair, reshape
 from relay.control.planner.resizing import Resizer
 from relay.control.planner.rest import Rest
 from relay.control.planner.settings import Settings
@@ -107,11 +107,10 @@ class Planner:
         merge(decision, [plan.ring for plan in due])
         lost = [(plan, _lost_machines(decision, plan)) for plan in broken]
         self._absences.on_awaited({name for _, names in lost for name in names}, now_s)
-        long_broken = self._beyond_repair.past(self.settings.timing.distrust_s)
         hopeless = (
             plan.ring
             for plan, names in lost
-            if plan.generation in long_broken
+            if self._beyond_repair.seconds[plan.generation] >= patience_s(decision, plan)
             or all(name in removed or self._absences.is_overdue(name) for name in names)
         )
         reshape(decision, list(hopeless))

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.cluster.plan import Member, Plan, Replaced, StageSpec
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import split_again
@@ -17,6 +18,9 @@ from relay.control.planner.sizing import (
     spec_for,
 )
 from relay.store.copies import Backup
+
+GAP_BOUND_S = 20.0  # Between a stream's tokens, when a machine is lost and there is no spare.
+RECOVERY_OVERHEAD = 1.5  # Over the rows' own time: steps, an uneven split, and the streams that are back.
 
 
 def is_broken(decision: Decision, ring: int) -> bool:
@@ -57,6 +61,22 @@ def merge(decision: Decision, beyond_repair: Sequence[int]) -> None:
         for donor in donors:
             decision.dissolve(donor)
         repair(decision, ring)
+
+
+def patience_s(decision: Decision, plan: Plan) -> float:
+    """How long a ring that no spare can fix waits for its own machines, before it is split again.
+
+    One that comes back saves two splits. So the wait is cut short only as far as keeps the streams' gap
+    within its bound, and only if that can be done.
+    """
+    seen, timing = decision.liveness.seen, decision.settings.timing
+    pages = max(seen.backups.get(spec.worker, Backup()).pages for spec in plan.stages)
+    row_s = sum(spec.cost.row_s for spec in plan.stages) / max(len(plan.stages) - 1, 1)
+    left_s = GAP_BOUND_S - timing.suspect_s - RECOVERY_OVERHEAD * pages * PAGE_SLOTS * row_s
+    is_another_serving = any(map(seen.is_answering, decision.plans.values()))
+    if is_another_serving or left_s < -timing.confirm_s:
+        return timing.distrust_s
+    return min(max(left_s, timing.confirm_s), timing.distrust_s)
 
 
 def reshape(decision: Decision, beyond_repair: Sequence[int]) -> None:

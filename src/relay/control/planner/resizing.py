@@ -1,4 +1,4 @@
-"""Splits a ring that works again: among more machines when some come back, and fewer for `relay drain`.
+"""Splits a ring that works again: among more machines, among fewer for `relay drain`, or in another order.
 
 The new split is first named as the plan's `next`. Newcomers then load their layers and the stages fetch
 theirs, while the ring serves. It takes effect once they all have them, and no open stream could outgrow it.
@@ -12,23 +12,25 @@ from msgspec.structs import replace
 from relay.cluster.plan import Member, Plan, Split, StageSpec, View
 from relay.control.planner.absences import Absences
 from relay.control.planner.decision import Decision
-from relay.control.planner.forming import most_that_fit, split_again
+from relay.control.planner.forming import in_this_order, most_that_fit, split_again
 from relay.control.planner.handover import lacks_a_worker, might_fail_a_stream
+from relay.control.planner.ordering import Detours
 from relay.control.planner.settings import Settings
 from relay.control.stopwatch import Stopwatch
 
 
 class Resizer:
     def __init__(self) -> None:
-        self._named = Stopwatch[Split]()
+        self._named, self._detours = Stopwatch[Split](), Detours()
 
     def resize(self, decision: Decision, wanted: Sequence[int], absences: Absences, now_s: float) -> None:
         self._named.observe((plan.next for plan in decision.view.plans.values() if plan.next), now_s)
+        self._detours.observe(decision.view, now_s)
         for ring in decision.rings:
             if decision.is_full:
                 return
             plan = decision.plans[ring]
-            better = _better_split(decision, plan, absences) if ring in wanted else None
+            better = _better_split(decision, plan, absences, self._detours) if ring in wanted else None
             split = better and Split(better.stages, better.capacity_pages)
             if better and split and self._is_due(decision, plan, split, absences):
                 decision.put(better)
@@ -54,15 +56,18 @@ def can_do_without(worker: Member, view: View, settings: Settings) -> bool:
     return False
 
 
-def _better_split(decision: Decision, plan: Plan, absences: Absences) -> Plan | None:
+def _better_split(decision: Decision, plan: Plan, absences: Absences, detours: Detours) -> Plan | None:
+    if plan.twin is not None or lacks_a_worker(decision, plan):
+        return None
     members = [(spec, decision.liveness.member(spec.worker)) for spec in plan.stages]
     staying = [member for _, member in members if member and not member.draining]
     leaving = [(spec, member) for spec, member in members if member and member.draining]
+    if not (leaving or decision.is_short(plan)):
+        is_at_rest = not any(spec.successor or spec.worker.site != spec.home for spec in plan.stages)
+        order = detours.better_order(decision, plan, staying) if is_at_rest else None
+        return in_this_order(plan.ring, order, decision.settings) if order else None
     # One that is stopping cannot wait, and one that has a successor need not.
-    is_handing_over = any(spec.successor or not member.can_stay for spec, member in leaving)
-    if not (leaving or decision.is_short(plan)) or is_handing_over:
-        return None
-    if plan.twin is not None or lacks_a_worker(decision, plan):
+    if any(spec.successor or not member.can_stay for spec, member in leaving):
         return None
     splits = (
         split_again(decision, plan.ring, staying, each) for each in _newcomers(decision, plan, absences)

@@ -1,12 +1,14 @@
 """Describes one pool for the status document, from what this coordinator knows of it."""
 
 from collections.abc import Container, Mapping
+from itertools import islice
 
 from msgspec.structs import asdict, replace
 
 from relay.cluster.plan import Member, Peer, Plan, Suspicion, View
 from relay.coordinator.monitoring.links import list_links
-from relay.coordinator.monitoring.path_notices import path_notices
+from relay.coordinator.monitoring.machine_notices import machine_notices
+from relay.coordinator.monitoring.path_notices import MOST_NOTICES, path_notices
 from relay.coordinator.rings import Rings
 from relay.gateway.protocol.messages import Hello
 from relay.gateway.status import Health, Node, RingSummary, Shown, Status
@@ -17,11 +19,14 @@ from relay.ring.messages import RingStatus
 def describe(cluster: Rings, model_name: str, fronts: Mapping[str, Hello]) -> Status:
     plans = [plan for _, plan in sorted(cluster.view.plans.items()) if plan.stages]
     rings = [_ring(plan, cluster.rings.get(plan.ring), cluster.states.get(plan.ring)) for plan in plans]
+    missing = (max(cluster.planning.stages - len(plan.stages), 0) for plan in plans)
+    rings = [replace(ring, missing_stages=count) for ring, count in zip(rings, missing, strict=True)]
     recoveries, nodes = cluster.placement_counts.recoveries, list_nodes(cluster.view, cluster.unheard)
     nodes += [_front(name, hello) for name, hello in sorted(fronts.items())]
     links, fingerprint = list(list_links(cluster)), cluster.membership.member.fingerprint
     status = Status(model_name, cluster.ready, recoveries, nodes, rings, links, cluster.emulated, fingerprint)
     notices = path_notices(cluster.view, cluster.membership.member.peer, cluster.forwarded, cluster.unheard)
+    notices = [*islice(machine_notices(cluster.view, cluster.planning), MOST_NOTICES), *notices]
     status = replace(status, queued=cluster.queued, next_ring=cluster.next_ring, notices=notices)
     if problem := cluster.problem:
         return replace(status, problem=problem.told(to_operator=True), is_stuck=problem.is_final)

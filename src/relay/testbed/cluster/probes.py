@@ -43,7 +43,9 @@ def is_whole(nodes: Sequence[NodeState], options: Options) -> bool:
     urls = [node.url for node in nodes if node.kind == "gateway" and node.url]
     if not all(node.pid for node in nodes) or not all(map(is_healthy, urls)):
         return False
-    listed = listed_nodes(urls[0])
+    if not (found := status(urls[0])) or any(ring.missing_stages for ring in found.rings):
+        return False
+    listed = msgspec.to_builtins(found.nodes)
     running = {(node.name, node.pid) for node in nodes if node.kind in ("worker", "gateway")}
     # A coordinator knows only those that call it.
     listed = [node for node in listed if node["role"] != "front"]
