@@ -530,3 +530,12 @@ def test_a_cell_that_is_founded_as_its_model_is_removed_does_not_keep_it_served(
     for phase in (Phase.REMOVED, Phase.CLOSED):
         merged = catalog.merge(catalog.advance([added.id], phase)).merge(cell)
         assert list(merged.current) == [FIRST.id] and cell.pools.keys() <= merged.retiring.keys()
+
+
+@pytest.mark.parametrize(("donors_stages", "recruits"), [(2, ["w-2"]), (1, [])])
+def test_a_pool_whose_own_ring_has_shrunk_keeps_its_spares(donors_stages, recruits):
+    world = World(0, [2] * 3, needs(2, rings=1))
+    world.planning["b"], world.gateways["g-0"].specs = needs(1), {"a", "b"}
+    del world.rings[FIRST.id][0][donors_stages:]
+
+    assert staff(ADDITION.id, ADDITION, [], world.sight_of("g-0"), Loss.RING).recruits == recruits

@@ -401,7 +401,7 @@ def test_a_request_whose_tries_meet_failures_at_different_tokens_is_not_harmful(
 
 
 def test_an_outage_does_not_lengthen_the_time_that_a_suspect_is_kept_away():
-    sim = Simulation(stages=2, spares=0)
+    sim = Simulation(stages=2, spares=0, holds_any_layers=False)
     lone = sim.submit_job(Job("", (1, 2), 60, Sampling(7), speculate=False), retries=False)
     run_to(sim, [lone], 10)
     for _ in range(2):

@@ -166,6 +166,7 @@ class Cluster:
         healthy = [node for node in status["nodes"] if node["health"] == "healthy" and psutil.pid_exists(node["pid"])]
         return (
             [ring["state"] for ring in status["rings"]] == ["serving"] * self.rings
+            and not any(ring.get("missing_stages") for ring in status["rings"])
             and len(healthy) == len(status["nodes"]) == self.size
             and all([(await self.call("/health", url=url))[0] == 200 for url in self.urls])
         )

@@ -79,7 +79,7 @@ async def stages_300(run: Run) -> None:
 
 
 async def no_spare(run: Run) -> None:
-    """A stage that returns in time, and two that stay away past `--stall-s`."""
+    """A stage that returns in time, two that the ring must do without, and all of them away past `--stall-s`."""
     run.write("scenario", stall_s=(stall_s := 15))
     run.is_metered = True
     async with run.cluster(Up, f"--stall-s={stall_s}", spares=0) as up, run.load(up, 2 * CLIENTS):
@@ -93,10 +93,16 @@ async def no_spare(run: Run) -> None:
             node = await up.stage(stage)
             async with run.fault(up, None, f"{how} stage {stage} for 22 s", [node], may_stall=True):
                 harm = asyncio.create_task(up.harm(how, node, stall_s + 7))
-                await asyncio.sleep(stall_s)
-                run.saw("P32", "/health with a stage down", (await up.call("/health"))[0], 503)
-                run.saw("P32", "/status says why", bool((await up.status()).get("problem")))
+                await asyncio.sleep(stall_s + 4)
+                run.saw("P46", "/health once the others share its layers", (await up.call("/health"))[0], 200)
                 await harm
+        nodes = await up.nodes(role="stage")
+        async with run.fault(up, None, "stop every stage for 22 s", nodes, may_stall=True):
+            harms = asyncio.gather(*(up.harm("stop", node, stall_s + 7) for node in nodes))
+            await asyncio.sleep(stall_s)
+            run.saw("P32", "/health with no stage", (await up.call("/health"))[0], 503)
+            run.saw("P32", "/status says why", bool((await up.status()).get("problem")))
+            await harms
         run.saw("", "streams that stalled", await up.metric("relay:requests_total", '"stalled"'))
 
 

@@ -145,7 +145,8 @@ def _offers(id: str, taker: Pool, sight: Sight) -> Iterator[Offer]:
     rings = [[workers.pop(spec.worker) for spec in plan.stages] for plan in sight.sound_rings(id)]
     asked_for = (settings.rings or 1) * (1 + settings.standby) if settings else len(rings)
     kept = 1 if is_replaced else asked_for
-    if rings:  # Otherwise it needs its spares itself.
+    least_stages = settings.stages if settings and not is_replaced else 1
+    if any(len(ring) >= least_stages for ring in rings):  # Otherwise it needs its spares itself.
         yield Offer(Loss.SPARES, is_other, list(workers.values()))
         yield from (Offer(Loss.RING, is_other, ring) for ring in reversed(rings[kept:]))
     if is_replaced:
