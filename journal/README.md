@@ -159,6 +159,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   etcd's leases are only the backstop.
 - [Opening links before a failover needs them](warm-links.md). TCP's slow start was a third of a failover, so stages
   keep warm links to spares.
+- [A ring fits the machines that there are](fitting-rings.md). With no spare it shrinks, and grows back by a planned move. Another order of cities seldom beats forwarding.
 - [Twin rings](twins.md). The standby machines form a second ring that also serves, and a stalled stream is hedged on both.
 - [Every stage has a partner](partners.md), which always has its pages and says so. A planned move fills its successor first.
 - [One store of pages](page-store.md). Pages go to the stage's disk and to the machine that would replace it, when that is
