@@ -1,3 +1,65 @@
 # The price of a row
 
-**A step reads each stream's KV cache once, whatever its rows. Each stage now measures that cost apart, and drafts are priced by it.**
+**A step reads each stream's KV cache once, whatever its rows. Each stage now measures that cost apart, drafts are priced by it, and a chain leaves in one step where that is cheaper.
+In virtual time, agents went from 0.90 times off to 1.7 with VNNI, and to 1.3 with AVX2. Off itself became 1.4 times as fast for them.**
+Chat at 64 streams gains from cheaper rows, and hardly from this. At 300 streams on 32 cores the ring is full, and speculation gains nothing.
+
+## The problem
+
+With SmolLM2-1.7B and its 135M, single runs had given 0.86 of off for agents, and 0.90 at 300 streams. On four threads of a Xeon (Ice Lake, VNNI), six layers in Q8_0 took these milliseconds.
+
+| rows of each stream | 1 | 2 | 4 | 8 |
+|---|---|---|---|---|
+| 1 stream, at 400 tokens | 13.8 | 14.1 | 15.7 | 17.5 |
+| 32 streams, at 400 | 64.5 | 102 | 181 | 326 |
+| 4 streams, at 4,000 | 61.3 | 63.0 | 69.9 | 91.5 |
+| The 135M, 1 stream at 400 | 6.7 | 7.1 | 8.0 | 9.7 |
+| The 135M, 32 streams | 30.9 | 49.9 | 71.0 | 129 |
+
+So reading a chat's cache costs 0.7 of a row, and an agent's about ten rows. The meter knew only rows, and slots past 2,048 for each row. It learned those from prompts and tokens together, so it
+overcharged the one and undercharged the other. The token budget then held the ring back, with speculation off too, and the price of any draft was over one.
+
+## The method
+
+`experiments/siblings/sustained.py` keeps streams in flight through production stages in virtual time. It plays 24 recorded answers to requests to explain, test, review or edit a function, at temperature 0.7.
+The 135M hit 0.70, 0.87, 0.75 and 0.87 of those. **Its costs are a model:** the table's, scaled to eight threads, and for `int8` and `avx2` by the kernels' reported gains.
+Agents play the same answers after 4,000 tokens. Each figure is one run of 60 s, and small changes move a ratio by about 5%.
+
+| median stream: off's tokens a second, and on over off | before | the new meter and price | with chains, and the rest |
+|---|---|---|---|
+| 32 agents, Q8_0 and a 16-bit cache that is not shared | 1.75, **0.94** | 2.6, 1.03 | 2.6, 1.36 |
+| 32 agents, `int8`, VNNI | 2.36, **0.90** | 3.4, 1.61 | 3.4, 1.73 |
+| 32 agents, `int8`, AVX2 | | | 3.1, 1.26 |
+| 64 chats, `int8`, VNNI | 3.8, 1.88 | 3.9, 1.88 | 3.9, 1.94 |
+| 64 chats, `int8`, AVX2 | | | 3.5, 1.33 |
+| 300 chats, `int8`, VNNI | 2.7, 0.98 | 2.8, **0.91** | 2.7, 0.98 |
+
+All have six layers a stage. The load ramped up over 30 s in the first column, and over 50 s in most of the others.
+
+## What changed
+
+1. **One fit for all of a step's costs** (`StepCostMeter`): the step, each row, each slot read, and each row's far slots. None may be negative.
+   A shared prefix needs no rule: the fit finds that a further stream reads little.
+2. **A step costs no less than it was timed at.** Large steps hide the reading of weights, so a line through them met zero. Steps are sized by that cost, and seven prompts waited 16 s behind tokens that each filled one.
+3. **A draft that leaves alone pays for its reading.** The price of a row is capped at the tokens that it can displace, and the slowdown guard's charge is spread likewise.
+4. **Passes ahead of a step, where the readings that they spare outweigh a pass.** With the unshared cache that gave 1.46, against 1.16 at under a third of the credit. At three times the credit, 64 chats fell from 1.88 to 1.68.
+5. **The drafter is timed,** and costs no less than its weights say. A pass is charged half the price, since it holds up one stage: 1.27 to 1.39 for chat with AVX2, with the first of the options below in both.
+6. **The guard knows a full ring.** Cheap chains of sure n-grams raised the total by 3% at 300 streams, and the slowest 1% fell to 0.91. The guard took a token to wait one step at each stage, where it queues for several.
+   Drafts are now blamed for their share of the whole wait: 0.96 to 0.97.
+
+The toy's `steady` kept its speed in virtual time: 15.16 tokens a second, and now 15.18. One stream gained 1% and `repetitive` 5%. Eight streams, `storm` and `lan` lost 1.5 to 2%.
+
+## What was not kept
+
+- **A price that allows for slower streams sending less,** `1 / (1 - load × (1 - held))`. It gained 5% at 64 streams, but lengthened first tokens, and is too low on a full ring.
+- **Spreading the charge for waiting prompts as the guard's is.** It gained nothing, and agents' slowest first token went from 2.5 s to 3.9, where off's was 1.7.
+- **A shortlist of 16,384 tokens, and not 36,864.** The readout fell from 2.4 ms to 1.4 of a pass's 25, and hits from 0.785 to 0.780.
+- **Reading less of a prompt.** The last 64 tokens gave 0.73, and the whole 0.79.
+
+## What bounds it
+
+- **The first stage.** A sibling's row costs half of a stage's, where its weights say a third, and its pass half of a step. On a full ring of chats that is more than the reading that a chain spares.
+  Its norms, roundings and cache writes run on one thread below 113 rows. Sharing them sooner took 15 to 25% off a pass in one run, and was not timed on the toy.
+- **Python** is 11% of the first stage at 64 streams, against 3% with speculation off, and 2 to 3% of the others. It is spread thin: no function has a twentieth of it.
+- **An uneven split trades the floor for the gain.** Layers 4/7/7/6 gave 2.16 at 64 streams, but 0.93 at 300, of which 0.95 with no drafts at all.
+- **First tokens.** The slowest came 0.1 to 0.8 s later than off's, often past the bound of 1.25 times or 250 ms. Faster streams also send more prompts, and each figure is the worst of 15 to 130.
