@@ -49,8 +49,13 @@ All have six layers a stage. The load ramped up over 30 s in the first column, a
 
 The toy's `steady` kept its speed in virtual time: 15.16 tokens a second, and now 15.18. One stream gained 1% and `repetitive` 5%. Eight streams, `storm` and `lan` lost 1.5 to 2%.
 
+On real processes, one pair of runs of 25 s had one thread a stage on four busy cores of that Xeon, `int8` weights and cache, and 8 chats.
+The median stream made 2.09 tokens a second off and 3.32 on, which is 1.59, and the slowest 2.09 and 2.88. Their outputs were not checked.
+
 ## What was not kept
 
+- **Taking a ring for full at four fifths.** The slowest of 300 streams gained 0.02, but a burst of prompts then looked full too, and paused good siblings for whole answers.
+  The rule that we kept is not far from that: the square of the fullness, in place of its fourth power, paused one run of agents throughout.
 - **A price that allows for slower streams sending less,** `1 / (1 - load × (1 - held))`. It gained 5% at 64 streams, but lengthened first tokens, and is too low on a full ring.
 - **Spreading the charge for waiting prompts as the guard's is.** It gained nothing, and agents' slowest first token went from 2.5 s to 3.9, where off's was 1.7.
 - **A shortlist of 16,384 tokens, and not 36,864.** The readout fell from 2.4 ms to 1.4 of a pass's 25, and hits from 0.785 to 0.780.
