@@ -11,6 +11,7 @@ import numpy as np
 import psutil
 import pytest
 import torch
+from msgspec.structs import replace
 from safetensors.numpy import load_file
 from typer.testing import CliRunner
 
@@ -95,6 +96,12 @@ def test_the_shipped_drafter_is_not_overwritten_by_default() -> None:
 def test_a_model_too_small_for_a_drafter_is_refused(tmp_path: Path) -> None:
     with pytest.raises(UserError, match="too small"):
         choose_shape(open_checkpoint(write_random_checkpoint(tmp_path)).config, first_layers=1)
+
+
+def test_only_a_long_run_trains_a_second_block() -> None:
+    config = replace(open_checkpoint().config, layers=200)
+
+    assert [len(choose_shape(config, 2, core_seconds).mlps) for core_seconds in (60, 6000)] == [1, 2]
 
 
 def test_the_shipped_drafter_has_the_shape_that_the_recipe_gives() -> None:

@@ -85,7 +85,7 @@ def distill(
     _check_writable(out)
     served = checkpoint.quantized(quantize, kv_cache_dtype)
     name, split = _served_at(url, api_key, checkpoint) if url else ("", _default_split(served, stages))
-    shape = recipe.choose_shape(config, first_layers=len(split[0]))
+    shape = recipe.choose_shape(config, len(split[0]), 60 * minutes * cores)
     template = (
         None if checkpoint.path == TOY else _template(checkpoint)
     )  # The toy was never trained on conversations.

@@ -14,7 +14,9 @@ from relay.backend.interface import PAGE_SLOTS
 from relay.speculation.drafters.distilled.training.samples import Sample
 from relay.speculation.drafters.distilled.training.scripts import Script
 
-BATCH_TIME_SHARE = 0.25  # The most that one batch should take. Each is sized by the speed of the last.
+# What one batch should take, by the speed of the last. But a smaller one reads the weights as often, so only
+# the end of the time shrinks it.
+BATCH_TIME_SHARE = 0.25
 DISK_SHARE = 0.6  # Of the free space.
 TICK_S = 0.5
 
@@ -69,7 +71,9 @@ class Collection:
             samples = self._batch(teacher, count, rng)
             self._keep(samples)
             each = (self._done_share - began) / max(len(samples), 1)
-            count = min(max(int(BATCH_TIME_SHARE / each), 1), int((1 - self._done_share) / each))
+            count = min(
+                max(int(BATCH_TIME_SHARE / each), len(samples), 1), int((1 - self._done_share) / each)
+            )
 
     def _batch(self, teacher: Teacher, count: int, rng: np.random.Generator) -> list[Sample]:
         scripts: list[Script] = []

@@ -29,7 +29,8 @@ from relay.speculation.drafters.distilled.training.split import TINY_MODEL_BYTES
 from relay.speculation.drafters.distilled.training.syllabus import LONGEST_SAMPLE, Syllabus
 from relay.speculation.drafters.distilled.training.training import TrainingSpec, train
 
-COLLECTING_SHARE, EVALUATING_SHARE = 0.65, 0.02  # Of the time, at most. Training takes the rest.
+COLLECTING_SHARE, EVALUATING_SHARE = 0.6, 0.02  # Of the time, at most. Training takes the rest.
+WEIGHTS_A_CORE_SECOND = 800  # That distilling can fill. With less time, a second block costs hits.
 ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
 SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.
@@ -57,12 +58,14 @@ class Distillation:
         return self.seconds * COLLECTING_SHARE
 
 
-def choose_shape(config: Config, first_layers: int) -> Shape:
-    """If the limit does not allow the usual one, a narrower one, with a table of the weights left."""
+def choose_shape(config: Config, first_layers: int, core_seconds: float = 0) -> Shape:
+    """Two blocks if there is time to train them. If the limit allows not even one, it is narrower."""
     if config.context < 2 * ROWS:
         raise UserError(f"distilling needs a context of {2 * ROWS} tokens or more")
     roomy, limit = roomy_shape(config, first_layers), WEIGHT_LIMIT * config.weights
-    readout = roomy.readout_tokens
+    deep, readout = replace(roomy, mlps=roomy.mlps * 2), roomy.readout_tokens
+    if deep.weights(config) <= min(limit, WEIGHTS_A_CORE_SECOND * core_seconds):
+        return deep
     if roomy.weights(config) <= limit:
         return roomy
     tight = Shape(first_layers, (config.width,), readout, min(readout, 4096), 24, wide_tokens=1)
@@ -91,7 +94,7 @@ def local_teachers(job: Distillation, split: Sequence[range]) -> list[Teacher]:
     slots = np.clip(
         (memory_bytes / copies - fixed_bytes) / each_slot_bytes, LONGEST_SAMPLE + PAGE_SLOTS, BATCH_SLOTS
     )
-    first_samples = max(samples // copies, 2)
+    first_samples = max(samples // copies, min(FULL_BATCH, int(samples / BATCH_TIME_SHARE)), 2)
     return [
         SplitModel(checkpoint.path, split, int(slots), cores // copies, first_samples) for _ in range(copies)
     ]
