@@ -29,6 +29,9 @@ CLEARLY_SLOWER = 1.3  # Ratings are rough, so workers that differ by less count 
 # A full ring sends no drafts, and must keep up with one that never does. So layers leave the first stage for
 # the sake of its drafting only while no other stage gets this much slower than the slowest need be.
 DRAFTING_TOLERANCE = 1.05
+# Rows queue at every stage that is nearly the slowest. So this norm of the stages' times may rise only so far
+# (journal/split-by-costs.md).
+QUEUEING_POWER, QUEUEING_TOLERANCE = 4, 1.02
 
 
 class _Machine(NamedTuple):
@@ -45,6 +48,10 @@ class _Split(NamedTuple):
     strays: bool  # The first stage does not have the layers that the drafter was fitted to.
     steps_s: list[float]  # The slowest stage first.
     ranges: tuple[range, ...]
+
+    @property
+    def faults(self) -> tuple[int, int, int]:
+        return self.missing_bytes, self.overloaded, self.crowded
 
 
 def affordable_pages(worker: Member, layers: range, settings: Settings) -> int:
@@ -251,7 +258,24 @@ def _machines(workers: Sequence[Member]) -> tuple[_Machine, ...]:
 @lru_cache(maxsize=16)  # While a model does not fit, the planner asks the same on every tick.
 def _best_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) -> _Split:
     plain = _plain_split(machines, settings, pages)
-    return plain if plain.missing_bytes else _as_good_as(plain, machines, settings)
+    if plain.missing_bytes:
+        return plain
+    lightest = _as_good_as(plain, machines, settings)
+    most_queueing_s = QUEUEING_TOLERANCE * _queueing_s(plain, machines, settings)
+    if settings.first_stage_layers or _queueing_s(lightest, machines, settings) <= most_queueing_s:
+        return lightest
+    for layers in range(len(lightest.ranges[0]) + 1, len(plain.ranges[0]) + 1):
+        evener = _as_good_as(plain, machines, replace(settings, first_stage_layers=layers))
+        if evener.faults <= lightest.faults and _queueing_s(evener, machines, settings) <= most_queueing_s:
+            return evener
+    return lightest
+
+
+def _queueing_s(split: _Split, machines: tuple[_Machine, ...], settings: Settings) -> float:
+    """On a full ring, which sends no drafts."""
+    work = map(settings.footprint.without_drafting().work_in_layers, split.ranges)
+    steps_s = (layers * machine.layer_s for layers, machine in zip(work, machines, strict=True))
+    return math.pow(sum(step_s**QUEUEING_POWER for step_s in steps_s), 1 / QUEUEING_POWER)
 
 
 def _plain_split(machines: tuple[_Machine, ...], settings: Settings, pages: int) -> _Split:
