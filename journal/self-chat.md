@@ -62,7 +62,13 @@ two where there is a core-second for each 800 weights: from 110 core-minutes for
 A list of 4,096 tokens hit 0.476 against 0.479, since a rare token that can be foreseen is prompt lookup's hint. We kept 8,192 for larger vocabularies, and for many tenants' hints.
 By its weights and bytes alone a draft would be 1.2 layers, so it runs at two thirds of that bound. The rest is in norms, tables and the correction.
 
+## The 1.7B
+
+`--minutes 8.5 --cores 3` sampled only 30,000 tokens. Its drafter hit 0.36 on 1,262 tokens of its own unseen chats, and retrieval 0.21. By the planner's model a draft costs a third of a layer, where the
+sibling, which hits 0.67, costs three. Which is faster on a ring was not measured, and SmolLM3-3B was not distilled.
+
+That run's batches held 7 to 16 samples, so each step went on reading 1.7 GB of weights, and a slow batch made the next one small. The first batch is now full if there is time for one, and later ones do not shrink.
+
 ## What is left
 
-MODEL17
 Sampling is bound by reading the KV cache, and each sample computes its system prompt again. SmolLM3's is about 250 tokens, so sharing those pages would save a third.
