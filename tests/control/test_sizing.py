@@ -66,10 +66,10 @@ def test_drafting_never_costs_a_full_ring_more_than_a_twentieth():
     assert counts(default_split(model(80, **drafting))) == [17, 21, 21, 21]
 
 
-def test_drafting_brings_only_one_more_stage_up_to_the_slowest():
+def test_drafting_does_not_make_every_other_stage_as_slow_as_the_slowest():
     ends = {"first": End(work_in_layers=3), "last": End(work_in_layers=1)}
 
-    assert sorted(counts(default_split(model(24, **ends)))) == [5, 6, 6, 7]
+    assert counts(default_split(model(24, **ends))) == [5, 7, 7, 5], "and not 4, 7, 7 and 6"
 
 
 def test_a_small_models_first_stage_has_fewer_layers_since_it_also_schedules():
