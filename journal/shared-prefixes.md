@@ -53,3 +53,7 @@ The rest is an estimate, from those times. The first stage spreads streams evenl
 reads 400 MB of weights and 230 MB of prefixes for three rows. Every stage is always busy, and here they share one machine's memory. Steps of one
 tenant each would read a quarter as many prefixes and 40% as many weights in a trip, and would seldom queue. So the next gain is in the scheduler:
 a new stream should wait once for its tenant's step. It must then not cost speculation its pipelining. Prices, too, still count a shared prefix for each stream.
+
+A first try held a stream's newest token while a larger group with the same first 1,024 tokens was in flight. It could only be run on the 135M, with one
+thread a stage, where prompts overloaded the ring. The median stream got 2.97 tokens a second with it and 3.39 without, in one run each. That
+does not test the estimate, and it was not kept.
