@@ -46,6 +46,8 @@ about double the total. These are Relay's own kernels, over 4,608 tokens (`exper
 | 135M, code | 0.0006 (0.0006) | 0.0034 (0.0029) | 0.0037 (0.0031) |
 | 360M, prose | 0.0005 (0.0005) | 0.0026 (0.0027) | 0.0030 (0.0033) |
 | 360M, code | 0.0005 (0.0005) | 0.0024 (0.0020) | 0.0027 (0.0022) |
+| 1.7B, prose, 4,352 tokens | | | 0.0026 (0.0027) |
+| 1.7B, code, likewise | | | 0.0019 (0.0020) |
 
 ## Speed
 
