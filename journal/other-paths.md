@@ -28,7 +28,7 @@ date was 40 days ahead could open no link. A machine behind NAT was refused.
 ## Figures
 
 `python -m experiments.wan_faults`, on four cores of a Xeon Ice Lake at 2.8 GHz that others loaded too. Every stream was complete and exact.
-Under 300 streams those cores were full, at 1,500 to 2,400 tokens a second, so a longer trip hardly shows and the ratios are mostly noise.
+Under 300 streams those cores were full, at 900 to 2,400 tokens a second, so a longer trip hardly shows and the ratios are mostly noise.
 The runs of 20 streams wait for the network. Each figure is one run.
 
 | fault | longest gap, 300 streams | speed | longest gap, 20 streams | speed |
@@ -39,10 +39,11 @@ The runs of 20 streams wait for the network. Each figure is one run.
 | The same, with six times the delay | 0.9 s | 0.88 | 0.5 s | 1.04 |
 | Sydney, with the gateway, and Melbourne are cut | 0.8 s, 1.3 s | 1.02, 0.98 | 0.8 s | **0.46** |
 | Perth's address changes | 0.7 s, 0.7 s | 0.67, 1.01 | | |
-| Melbourne and Perth can only dial, with a spare in each city | | | 0.7 s | 0.99 |
+| Melbourne and Perth can only dial, with a spare in each city | 0.8 s | 0.93 | 0.7 s | 0.99 |
 
 With no fault, the longest gaps under 300 streams were 0.5 to 0.8 s. With three of four workers behind a stateful firewall from the start, the ring formed,
 and a worker that was killed was back after a gap of 7.5 s. With a date 40 days ahead, a neighbour's restart cost 5.4 s, against 45 s before and 5.6 s with the right date.
+With the gateway cut from Perth, which is no hop, a restart in Brisbane cost 10.2 s, most of it before the worker had registered. It was 46 s before, and 6.5 s with no cut on quieter cores.
 
 **The limit** is the longer trip. Round Melbourne and Perth by Sydney, it grows from 160 to 190 ms, so about 0.85 is left. Round Sydney and
 Melbourne by Brisbane it is 230 ms, or 0.7, and the first stage's way to the gateway may grow too. We did not find why that run kept only 0.46; the speed before the faults
