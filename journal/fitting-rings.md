@@ -62,5 +62,8 @@ Another order costs a new split, and gains only the difference between two detou
 So forwarding comes first, and a ring moves only after a minute of it (`ordering.py`). Once it has moved, the bad link is no longer measured, and the old order looks
 best again. So detours are remembered for an hour, and a ring goes back only while idle, when a wrong guess costs nothing.
 
-In two runs the ring never moved, and served on at 0.72 and 0.80 of its speed. The cut had come before Melbourne had its neighbour's layers, and it was also Melbourne's way to the only gateway.
+One run on real packets cut Sydney from Melbourne under 12 streams, on cores that other tests also used. Forwarded, it had 0.62 of its speed. After 61 s it moved,
+with a gap of 1.5 s, and then had 0.91. The trips alone would give 0.70 and 0.80.
+
+In two runs before that the ring never moved, and served on at 0.72 and 0.80 of its speed. The cut had come before Melbourne had its neighbour's layers, and it was also Melbourne's way to the only gateway.
 **Fetching layers is not forwarded.** `relay status` said whose layers the new split was waiting for.
