@@ -24,8 +24,12 @@ def test_a_joiner_frees_what_it_has_packed_and_restarts_with_or_without_that(tmp
         machines.wait_until(lambda: first.has_said("waiting for 1 more machine"))
         second = machines.join("second", first.token())
 
+        def serves_on_both() -> bool:
+            """If the second is slow to come back, the first serves alone meanwhile."""
+            return [node.role for node in first.nodes().values()].count("stage") == 2 and first.is_serving()
+
         for loses_cache in (False, True, None):
-            machines.wait_until(first.is_serving)
+            machines.wait_until(serves_on_both)
             with connect(first.url) as http:
                 assert Reading(http, prompt=[1, 2], max_tokens=8).until().tokens == expected
             (copy,) = second.folder.files.rglob("model.safetensors")
