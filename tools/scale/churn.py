@@ -20,7 +20,6 @@ from relay.accounts import write_log
 from relay.accounts.database import FILE, Database
 from relay.accounts.holders import COPIES, new_usage_log
 from relay.accounts.totals import LINE, Counts, Heading, Row, Usage, day_of
-from relay.agent.host.state_folder import StateFolder
 from relay.cluster.joining.client import ControlServers, NoAnswerError
 from tools.machines import Machine
 from tools.scale.cluster import HollowCluster
@@ -111,10 +110,10 @@ class Churn:
 
     def _watch(self, what: str, seconds: int) -> None:
         self._tell(what)
-        worker = StateFolder(next(iter(self._cluster.hosts)) / "0").worker
+        coordinator = self._cluster.gateways[0].folder.gateway
         addresses = worker.gateways()
         with (
-            closing(ControlServers(worker, READ_TIMEOUT_S)) as control_servers,
+            closing(ControlServers(coordinator, READ_TIMEOUT_S)) as control_servers,
             ThreadPoolExecutor() as threads,
         ):
             for _ in range(seconds // LOOK_EVERY_S):
