@@ -67,3 +67,18 @@ A folder in memory would do the same, but a container has 64 MB of that, and etc
 A gateway that heard of no quorum called all the others each 1.5 s, so an outage of etcd made gossip grow as the square of the gateways, just when they were short of time.
 Now only the members and the first five by name do that. A silent gateway is called no more often than when it answered.
 **The five members still call everyone,** since a member is open only while most gateways have lately had its stamp. That is 18 calls a second at 28 gateways, and as many in return.
+
+## What an idle gateway takes
+
+**The aim of 0.2 cores was missed.** `python -m tools scale --rings 24 --gateways 3 --idle-s 20`, on four cores of a Xeon Ice Lake at 2.8 GHz whose other cores were busy, with one run each:
+
+| | coordinator | agent | etcd | front | formed in | workers given up |
+|---|---|---|---|---|---|---|
+| with the new pings | 0.25 | 0.12 | 0.05 | 0.03 | 66 s | not counted |
+| and a longer rest for the planner, fewer heartbeats from first stages, and fewer looks at `/health` | 0.26 | 0.13 | 0.06 | 0.03 | 76 s | 0 |
+
+The earlier design was not run beside these, so **they show no gain.** Another run of it, on a Xeon, had 0.26 and 0.16. Other changes landed between the two rows.
+In the first, of the coordinator's samples in Python, 27% were the planner's, which rests less in the first minutes after a change. 15% read datagrams, all from the 24 first stages,
+13% were its tick, and 3% sent pings. So the next things to cut are an idle ring's statuses, and the tick's passes over every worker. Of the agent's samples, 13% carried etcd's heartbeats.
+
+With seven gateways starting on those four cores, the hollow machines' process waited twice as long as it ran, and nine times a worker was given up before two rings had formed.

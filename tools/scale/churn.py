@@ -111,7 +111,7 @@ class Churn:
     def _watch(self, what: str, seconds: int) -> None:
         self._tell(what)
         coordinator = self._cluster.gateways[0].folder.gateway
-        addresses = worker.gateways()
+        addresses = [each.address for each in self._cluster.gateways[0].folder.roster.gateways.values()]
         with (
             closing(ControlServers(coordinator, READ_TIMEOUT_S)) as control_servers,
             ThreadPoolExecutor() as threads,
