@@ -65,7 +65,7 @@ A folder in memory would do the same, but a container has 64 MB of that, and etc
 ## Gossip
 
 A gateway that heard of no quorum called all the others each 1.5 s, so an outage of etcd made gossip grow as the square of the gateways, just when they were short of time.
-Now only the members and the first five by name do that. A silent gateway is called no more often than when it answered.
+Now only the members and the first five by name do that. A gateway that has been silent for 10 s is called no more often than when it answered.
 **The five members still call everyone,** since a member is open only while most gateways have lately had its stamp. That is 18 calls a second at 28 gateways, and as many in return.
 
 ## What an idle gateway takes

@@ -151,6 +151,7 @@ class Network:
         self.message_faults = MessageFaults(rng)
         self.ends: dict[int, End] = {}  # Those that are open.
         self.listeners: dict[str, Listener] = {}  # By name, which is a node's address too.
+        self.admitted_at: dict[str, str] = {}  # The site in each name, wherever its process is.
         self.strangers: set[Process] = set()  # They have other weights, so their links are rightly refused.
         self.impairments: dict[str, Impairment] = {}  # By name.
         self.detours_s: dict[tuple[str, str], float] = {}  # From one name to another.

@@ -58,13 +58,14 @@ class VirtualHost:
     def __init__(self, server: Etcd, holder: Holder, site: str) -> None:
         self.process = Process(server.network.clock, holder.name, site)
         self.now_s = self.process.loop.time
+        server.network.admitted_at[holder.name] = site
         self.server, self._network, self._holder = server, server.network, holder
 
     def removed(self) -> Container[str]:
         return ()
 
     def site_of(self, name: str) -> str:
-        return self._network.listeners[name].process.site
+        return self._network.admitted_at[name]
 
     def etcd(self) -> client.Etcd:
         return client.Etcd([ETCD], lambda _: cast(endpoint.Endpoint, Endpoint(self.server, self.process)))

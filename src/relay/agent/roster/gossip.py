@@ -32,6 +32,7 @@ SAVES_A_CHECK = 10  # Of whether the files of keys are as they were written.
 SAVES_A_ROSTER_CHECK = 100  # Likewise. Commands find the gateways by that file.
 TIMEOUT_S = 2.0
 FRESH_S = EVERY_S + TIMEOUT_S
+GONE_AFTER_S = 10.0  # Until then one that has missed a call is tried in every round.
 AMONG_MANY_S = 1.5  # Between calls to a gateway whose word must stay fresh.
 
 
@@ -310,10 +311,10 @@ class Gossiper:
         ]
 
     def _is_due(self, address: str) -> bool:
-        """One that has fallen silent is called no more often than when it answered."""
+        """One that has long been silent is called no more often than when it answered."""
         if not (last := self._heard.get(address)):
             return True
-        is_late = last.until_s < (now_s := time.monotonic())
+        is_late = last.until_s + GONE_AFTER_S < (now_s := time.monotonic())
         since_s = self._called_s.get(address, last.at_s) if is_late else last.at_s
         return now_s + EVERY_S >= since_s + last.jitter * self._pause_s(last.gossip)
 
