@@ -19,7 +19,7 @@ worker ── Record ──> coordinator ── at most five writes a second ─
 - **Either end may dial.** Records ride on the link that a coordinator already keeps to each worker. A worker dials up to three coordinators only while
   fewer than three call it: as it starts, or for good if it can take no calls. So an idle cell has no more links than it had.
 - **Coordinators copy records into etcd, with no lease.** Agents read them there, and so does a coordinator that cannot hear some worker. Each entry names its *sponsor*.
-  Only that one changes it, until it is no longer registered itself. Then any that hears the worker takes the entry over, and one that does not deletes it.
+  Only that one changes it, until it is no longer registered itself. It lets the entry go after 4 s of silence. Any that hears the worker then takes it over, and if none has within a second it is deleted.
 - **Which lives are members is etcd's word.** A record that comes by a link only makes its member fresher, so a suspicion reaches the planner with no write.
 - **Plans are committed as before,** by one transaction that holds only if no plan has changed. So two planners cannot give one worker two stages.
 - **A coordinator's own pauses do not count** towards a worker's silence. One that is starved gives nobody up, where etcd would have let every lease lapse.
@@ -82,3 +82,6 @@ In the first, of the coordinator's samples in Python, 27% were the planner's, wh
 13% were its tick, and 3% sent pings. So the next things to cut are an idle ring's statuses, and the tick's passes over every worker. Of the agent's samples, 13% carried etcd's heartbeats.
 
 With seven gateways starting on those four cores, the hollow machines' process waited twice as long as it ran, and nine times a worker was given up before two rings had formed.
+
+`python -m tools scale churn` asks for five cores, and **failed its one run on those four.** No read of etcd failed, and no coordinator's lease lapsed. But workers were given up 63 times,
+and two totals said that they might lack a gateway's usage. A sponsor then deleted an entry as soon as it alone had lost the worker. It now lets the entry go first, and the run has not been repeated.

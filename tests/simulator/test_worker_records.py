@@ -105,7 +105,7 @@ def test_a_coordinator_that_was_paused_gives_up_no_worker():
 def test_a_worker_that_only_one_coordinator_hears_is_known_to_both():
     sim = Simulation(gateway_count=2)
     sim.network.cut(both_ways(SPARE, deaf := sponsor_of(sim, SPARE)))
-    sim.run_for(2 * LEASE_S)
+    assert not sim.clock.run_until(lambda: SPARE not in registered(sim), sim.clock.now_s + 2 * LEASE_S)
     revision = sim.etcd.snapshot(keys.ROOT).revision
     sim.run_for(4 * LEASE_S)
 

@@ -3,6 +3,7 @@
 A worker has no lease. It sends its record to its cell's coordinators, and is registered for as long as one of
 them hears it. They copy it into etcd, for agents and for coordinators that do not hear it. Each entry names
 its *sponsor*, which alone changes it while it is registered itself, so two never undo each other's writes.
+A sponsor that no longer hears a worker only lets its entry go, since another may. Unclaimed, it ends.
 
 What must always hold: which lives are members is for etcd to say, so every planner sees the same ones beside
 the same plans. A record that comes by a link only makes its member fresher.
@@ -11,11 +12,15 @@ the same plans. A record that comes by a link only makes its member fresher.
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from relay.cluster.plan import Member, Peer
 from relay.control.keys import Registration
+from relay.control.stopwatch import Stopwatch
 from relay.control.wire import Record
 from relay.placement.timing import Timing
 
+CLAIM_S = 1.0  # For a coordinator that hears a worker to take over an entry that has no sponsor.
 MAX_LIVES = 4  # That are remembered under one name.
 
 Life = tuple[str, int]  # A name and an incarnation.
@@ -36,6 +41,7 @@ class WorkerRecords:
     def __init__(self, me: Peer, timing: Timing) -> None:
         self._me, self._timing = me, timing
         self._heard: dict[Life, _Heard] = {}
+        self._unclaimed = Stopwatch[str]()
         self._listed_s: dict[Life, float] = {}  # When etcd first showed each of its workers.
 
     @property
@@ -71,6 +77,7 @@ class WorkerRecords:
         workers = {name: each for name, each in entries.items() if each.member.role == "worker"}
         self._forget([life_of(each.member.peer) for each in workers.values()], now_s)
         ours = {each.member.peer.name: each for each in self._living(now_s)}
+        self._unclaimed.observe((n for n, each in workers.items() if each.sponsor not in sponsors), now_s)
         due: dict[str, Registration | None] = {}
         for name in sorted(workers.keys() | ours.keys()):
             entry, own = workers.get(name), ours.get(name)
@@ -80,6 +87,8 @@ class WorkerRecords:
                 continue
             elif own and not (entry and _is_as_fresh(entry, own)):
                 due[name] = own
+            elif entry and not own and entry.sponsor == self._me.incarnation:
+                due[name] = replace(entry, sponsor=None)
             elif entry and not own and self._is_given_up(entry, now_s):
                 due[name] = None
         return due
@@ -92,7 +101,7 @@ class WorkerRecords:
     def _living(self, now_s: float) -> Iterator[Registration]:
         """The youngest last, since of two lives under one name the later wins."""
         for heard in sorted(self._heard.values(), key=lambda each: each.born_s):
-            if now_s - heard.at_s < self._timing.lease_s and not (record := heard.record).has_left:
+            if now_s - heard.at_s < self._timing.lease_s - CLAIM_S and not (record := heard.record).has_left:
                 yield Registration(record.member, serial=record.serial, sponsor=self._me.incarnation)
 
     def has_left(self, peer: Peer) -> bool:
@@ -102,7 +111,8 @@ class WorkerRecords:
     def _is_given_up(self, entry: Registration, now_s: float) -> bool:
         """Of one that we do not hear. If we never have, it gets time to call."""
         life = life_of(entry.member.peer)
-        return life in self._heard or now_s - self._listed_s[life] >= self._timing.lease_s
+        has_had_time = life in self._heard or now_s - self._listed_s[life] >= self._timing.lease_s
+        return has_had_time and self._unclaimed.seconds.get(life[0], 0) >= CLAIM_S
 
 
 def _is_as_fresh(entry: Registration, own: Registration) -> bool:
