@@ -94,7 +94,8 @@ class Exchange(asyncio.Protocol):
     def __init__(self, chat: Chat, host: str) -> None:
         self.chat, self._host = chat, host
         self.trouble: asyncio.Future[str | None] = asyncio.get_running_loop().create_future()
-        self.due_s = time.time() + HEADERS_S
+        self.begun_s = time.time()
+        self.due_s = self.begun_s + HEADERS_S
         self._parser: Any = httptools.HttpResponseParser(cast(Any, self))
         self._unfinished, self._has_finished, self._now_s = b"", False, 0.0
         self.retry_after_s = 0
@@ -246,9 +247,13 @@ class Clients:
             for chat, exchange in self._chats.items():
                 if chat.outcome.tokens:
                     chat.outcome.held[int(now_s)] = chat.outcome.tokens
-                if exchange and (now_s > exchange.due_s or _is_hopeless(chat.outcome, now_s)):
+                if exchange and (
+                    now_s > exchange.due_s or _is_hopeless(chat.outcome, now_s, exchange.begun_s)
+                ):
                     exchange.end("silent")
 
 
-def _is_hopeless(outcome: Outcome, now_s: float) -> bool:
-    return now_s - (outcome.last_token_s or outcome.sent_s) > PATIENCE_S
+def _is_hopeless(outcome: Outcome, now_s: float, asked_s: float = 0) -> bool:
+    """One that has only been refused is owed the answer to its last try."""
+    since_s = asked_s if asked_s and outcome.was_only_refused else outcome.last_token_s or outcome.sent_s
+    return now_s - since_s > PATIENCE_S

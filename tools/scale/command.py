@@ -26,7 +26,7 @@ FirstPort = Annotated[int, Option(min=1, max=60_000, help="Hollow workers take f
 Start = Annotated[float | None, Option(help="Seconds since the epoch.", show_default="now")]
 StateDir = Annotated[Path | None, Option(help="A new folder, in which the logs are kept.")]
 
-LimitEvery = Annotated[int, Option(min=0, help="One in so many tenants gets limits, too high to be reached.")]
+Limited = Annotated[int, Option(min=0, help="So many large tenants get limits, too high to be reached.")]
 
 scale = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -44,7 +44,7 @@ def whole_run(
         list[Loss] | None,
         Option(help="After a third of --seconds. If repeated, each has a run, on what the last one left."),
     ] = None,
-    limit_every: LimitEvery = 0,
+    limited: Limited = 0,
     idle_s: Annotated[int, Option(min=0, help="First, a run of this long with no streams.")] = 0,
     state_dir: StateDir = None,
     node_port: FirstPort = FIRST_PORT,
@@ -65,12 +65,11 @@ def whole_run(
         cluster = HollowCluster(_new_folder(state_dir, stack), layout, stack)
         tell(f"Starting {layout.gateways} gateways")
         cluster.start_gateways(tenants, ["--front-processes=1"])
+        if limited:
+            set_limits(Cluster(state_dir=cluster.gateways[0].folder.path), cluster.api_keys, limited)
         cluster.start_workers(pace, node_port)
         await_forming(cluster, tell)
         formed_s = round(time.monotonic() - began_s, 1)
-        if limit_every:
-            limited = (f"t{number}" for number in range(limit_every - 1, tenants, limit_every))
-            set_limits(Cluster(state_dir=cluster.gateways[0].folder.path), limited)
         runs = [(Traffic(streams=0, seconds=idle_s), Loss.NOTHING)] if idle_s else []
         runs += [(traffic, loss) for loss in lose or [Loss.NOTHING]]
         has_failed, so_far = False, list[Outcome]()
@@ -196,13 +195,12 @@ def clients(
 def limits(
     cluster: Cluster,
     api_keys: Annotated[Path, Option(help="As given to `clients`.")],
-    every: Annotated[int, Option(min=1, help="One in so many of its tenants.")] = 10,
+    limited: Limited = 24,
 ) -> None:
     """Give some tenants limits that are too high to be reached, so that they use the rate limiters."""
-    from relay.coordinator.keys.keys_file import read_keys
     from tools.scale.run import set_limits
 
-    set_limits(cluster, list(dict.fromkeys(read_keys(api_keys).values()))[every - 1 :: every])
+    set_limits(cluster, api_keys, limited)
 
 
 @scale.command()

@@ -25,6 +25,7 @@ from relay.agent import agent, startup
 from relay.agent.agent import Agent
 from relay.agent.host import child
 from relay.agent.pools import following
+from relay.agent.roster.witness import Witness
 from relay.cluster.joining.replica import Replica
 from relay.cluster.joining.token import Token
 from relay.cluster.plan import Member, Peer, Plan
@@ -174,7 +175,7 @@ class HollowMachine:
 
 
 def _spare_local_work() -> None:
-    """A machine looks at its own files less often, and times no other site. No gateway can tell."""
+    """A machine looks at its own files less often, saves no keys, and times no other site."""
 
     async def no_distance(*_: object) -> float:
         return 0.1
@@ -187,6 +188,7 @@ def _spare_local_work() -> None:
     ]:
         patch.object(module, name, 1.0).start()
     patch.object(tls, "LOOK_EVERY_S", 10.0).start()
+    patch.object(Witness, "_save", lambda _: None).start()
     patch.object(survey, "_round_trip_ms", no_distance).start()
 
 

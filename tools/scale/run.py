@@ -2,12 +2,13 @@
 
 import math
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from pathlib import Path
 
 from relay.cli.common.admin import Cluster
 from relay.cluster.keys.tenants import SetTenant, Tenant
+from relay.coordinator.keys.keys_file import read_keys
 from relay.errors import UserError
 from relay.options import arguments, flags
 from relay.system.disk import write_whole
@@ -74,8 +75,9 @@ def sleep_until(at_s: float) -> None:
     time.sleep(max(at_s - time.time(), 0))
 
 
-def set_limits(cluster: Cluster, tenants: Iterable[str]) -> None:
-    """Too high to refuse anything, so that every request of theirs waits for a rate limiter and is served."""
+def set_limits(cluster: Cluster, api_keys: Path, count: int) -> None:
+    """For the tenants that follow the largest. Each of their requests then waits for a rate limiter."""
+    tenants = list(dict.fromkeys(read_keys(api_keys).values()))[1 : 1 + count]
     settings = [SetTenant(name, max_streams=10**6, tokens_per_minute=10**10) for name in tenants]
     cluster.call("POST", "tenants", list[Tenant], settings)
 

@@ -26,7 +26,7 @@ LEAST_ROOM = 512  # However slow its machine, a process takes this many.
 SHRINK_PER_S = 0.05
 GROWTH_PER_S2 = 0.05  # By a twentieth in the first second, and to double within five.
 FEW_REQUESTS = 4  # A caller's first so many are *favoured*, as resumes are. Those have a room to themselves.
-RETRY_AFTER_S = 2, 5  # Spread out, or those who were refused together would come back together.
+RETRY_AFTER_S = 3, 8  # Spread out, or those who were refused together would come back together.
 PEEK_BYTES, PEEK_S = 64 * 2**10, 1.0
 
 
