@@ -35,7 +35,7 @@ _CHUNK_BYTES, _VECTOR_BYTES = panel_bytes(INT8, CHUNK), 4 * PANEL
 
 
 class _Shape(NamedTuple):
-    """As much as fits in the registers."""
+    """More rows would fit in the registers, but were no faster, and take longer to compile."""
 
     rows: int
     lanes: int
@@ -72,7 +72,7 @@ def int8_amx_tile(processor: Processor) -> Tile | None:
 
 def _shape(processor: Processor) -> _Shape:
     if processor.has("avx512vnni"):
-        return _Shape(12, PANEL, VnniDot)
+        return _Shape(8, PANEL, VnniDot)
     if processor.adds_in_16_bits:
         return _Shape(2, PANEL, Avx2WrappingDot)
     return _Shape(4, 16, NeonDot) if processor.has("dotprod") else _Shape(2, 8, PortableDot)
