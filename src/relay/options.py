@@ -37,7 +37,7 @@ DraftModel = Annotated[
 SamplingOverride = Annotated[
     str | None, Option(help='Sampling defaults, such as {"temperature": 0.7}.', show_default="the model's")
 ]
-# int8 runs a 16-bit model's products about five times as fast, in half the memory. Off because it changes
+# int8 runs a 16-bit model's products several times as fast, in half the memory. Off because it changes
 # tokens, by about as much as Q8_0 does. Turn it on for many streams or long prompts. See journal/int8.md.
 Quantize = Annotated[
     Literal["q8_0", "int8"] | None,

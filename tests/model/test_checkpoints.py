@@ -274,6 +274,26 @@ def test_a_type_with_no_kernel_is_widened_and_its_cost_is_told(kind, tmp_path):
     assert kind in told[0] and "GB more memory" in told[0]
 
 
+@pytest.mark.long
+@pytest.mark.untimed
+@pytest.mark.parametrize(("kind", "advises"), [("F16", True), ("Q4_K", False)])
+def test_a_gguf_file_of_any_type_is_served_in_int8_under_another_fingerprint(kind, advises, tmp_path):
+    write_gguf(tmp_path / "wide.gguf", random_model("llama", 0.02, **WIDE), [kind], fields=PLAIN_TOKENIZER)
+    stored, told, told_in_int8 = open_checkpoint(tmp_path / "wide.gguf"), [], []
+    loaded, tokens = stored.quantized("int8"), some_tokens(50, vocabulary=101)
+
+    check_serving(stored, ServingOptions(), 1, told.append)
+    check_serving(stored, ServingOptions(quantize="int8"), 1, told_in_int8.append)
+    true, rounded = (
+        model.sampler.logits(alone(model, tokens)) for model in map(whole_model, (stored, loaded))
+    )
+
+    assert 0 < np.linalg.norm(rounded - true) < 0.05 * np.linalg.norm(true)
+    assert fingerprint(loaded).split("-")[0] != fingerprint(stored).split("-")[0]
+    assert any("int8 would" in line for line in told) == advises
+    assert not any("int8 would" in line for line in told_in_int8)
+
+
 def test_a_multimodal_gemma_is_read_from_a_config_as_google_publishes_it(tmp_path):
     text = random_model("gemma3")
     eyes = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 1}

@@ -26,7 +26,7 @@ if TYPE_CHECKING:
 
 _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."
 _IN_EIGHT_BITS = (
-    "--quantize int8 would halve the weights' memory and multiply about five times as many rows a second. "
+    "--quantize int8 would halve the weights' memory and multiply several times as many rows a second. "
     "--kv-cache-dtype int8 would halve the KV cache and attention's time. "
     "They change tokens, by about as much as Q8_0 does."
 )
