@@ -68,3 +68,8 @@ The median stream made 2.09 tokens a second off and 3.32 on, which is 1.59, and 
 - **Python** is 11% of the first stage at 64 streams, against 3% with speculation off, and 2 to 3% of the others. It is spread thin: no function has a twentieth of it.
 - **An uneven split trades the floor for the gain.** Layers 4/7/7/6 gave 2.16 at 64 streams, but 0.93 at 300, of which 0.95 with no drafts at all.
 - **First tokens.** The slowest came 0.1 to 0.8 s later than off's, often past the bound of 1.25 times or 250 ms. Faster streams also send more prompts, and each figure is the worst of 15 to 130.
+
+## A stall on 32 cores
+
+One pair of runs had 64 chats with `int8` on an EPYC with AVX2, drafted by the base 135M. Off made 3.27 tokens a second. On made 3.39, **12 requests failed, and first tokens took up to 48 s.**
+One of the trees' terms could be an integer, so their kernels were compiled again in mid-step, which had taken 18 s on our own machine. That is fixed, and the pair has not been run again.

@@ -133,3 +133,9 @@ def test_a_slower_later_stage_is_sent_whole_steps_while_prompts_pile_up():
 
     sizes = [sum(len(window.tokens) for window in plan.windows) for plan in plans]
     assert len(sizes) > 2 and min(sizes) > 0.9 * scheduler.step_rows
+
+
+def test_an_idle_ring_gives_the_trees_kernels_no_integer_to_be_compiled_for():
+    budget = TokenBudget([Cost(0.005, 40e-6)] * 4, row_bytes=512, now_s=0)
+
+    assert isinstance(budget.tokens_a_trip(now_s=0), float)

@@ -264,8 +264,8 @@ class TokenBudget:
         return min(self.needed_rows.per_s(now_s) * self.usual_step_s / self.step_rows(0), 1)
 
     def tokens_a_trip(self, now_s: float) -> float:
-        """Of the average stream."""
-        return max(self.tokens.per_s(now_s) * self.trip_s / max(self.streams, 1), 1)
+        """Of the average stream. Always a float: an integer in `Terms` would compile kernels in mid-step."""
+        return max(self.tokens.per_s(now_s) * self.trip_s / max(self.streams, 1), 1.0)
 
     def is_taking_over(self, now_s: float) -> bool:
         return self.resumed.per_s(now_s) * _TAKEOVER_SPAN_S > _TAKEOVER_STREAMS
