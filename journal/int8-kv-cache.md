@@ -73,5 +73,5 @@ core may share its units with another, which would halve that. Scores are 25% of
 - Tiles of 3, 5 or 6 queries, and prefetching into the second-level cache, gained nothing beyond the noise.
 - Bounding keys' lengths, as [the weights' type](int8.md) does, would let AVX2 add scores in 16 bits too. By count that is a tenth of its instructions.
   It was not built: it takes over a bit from the keys that one large dimension dominates, which are the hard case.
-- **No model with large outliers in its keys could be had,** such as Qwen2.5, nor a trained one with latent attention. Measure the KL of such a model first.
+- **No model with large outliers in its keys could be had,** such as Qwen2.5, nor a trained one with latent attention. Measure the KL of such a model first: on random heads, [large biases did spoil attention](bugs/w1700-an-8-bit-cache-was-advised-for-biased-keys.md).
 - ARM runs the portable tiles, and AMX is not used.

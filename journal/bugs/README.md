@@ -233,6 +233,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended | yes |
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
+| [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -431,6 +432,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1061](h1061-cancel-strands-waiting-requests.md) | Requests go on waiting for a change that was cancelled | **open** |  |
 | [H1091](h1091-held-tokens-die-with-their-core.md) | A slowed stream's held tokens are lost with their core, once its model has no ring | **open** |  |
 | [H1440](h1440-a-port-served-only-the-dead.md) | A busy agent's port served only callers that had left, and kept closed connections | mended |  |
+| [H1701](h1701-a-template-for-one-turn-ended-distilling.md) | A chat template for single turns ended `relay distill` in mid-run | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

@@ -6,15 +6,18 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from relay.agent.host.preflight import check_serving
 from relay.backend.footprint import layer_slot_bytes
 from relay.backend.layers import LayerRange
 from relay.backend.synthetic import RandomCheckpoint
 from relay.control.fingerprint import worker_fingerprint
-from relay.model.checkpoint import TOY, CheckpointError
+from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.draft_model import open_draft_model
+from relay.options import ServingOptions
 from tests.model import specification
 from tests.model.shapes import PLAIN
 from tests.model.steps import feed, some_tokens
+from tools.random_model import write_random_checkpoint
 
 
 def test_it_has_another_fingerprint_and_keeps_its_drafters(toy, tmp_path):
@@ -56,3 +59,21 @@ def test_attention_stays_close_to_the_true_one_despite_an_outlier(size):
 
     true = specification.attend(queries, keys, values, 0, number_bytes=4)
     assert np.linalg.norm(rounded - true) < 0.06 * np.linalg.norm(true)
+
+
+@pytest.mark.parametrize(
+    ("fields", "cache", "said"),
+    [
+        ({}, "auto", ["would halve"]),
+        ({}, "int8", []),
+        ({"head_dim": 24}, "auto", []),
+        ({"model_type": "qwen2"}, "auto", []),
+        ({"model_type": "qwen2"}, "int8", ["may spoil"]),
+    ],
+)
+def test_start_up_advises_it_only_where_it_suits_and_warns_of_biased_keys(tmp_path, fields, cache, said):
+    model, told = open_checkpoint(write_random_checkpoint(tmp_path, layers=1, width=160, **fields)), []
+
+    check_serving(model, ServingOptions(kv_cache_dtype=cache), 1, told.append)
+
+    assert [" ".join(line.split()[2:4]) for line in told if line.startswith("--kv-cache-dtype")] == said

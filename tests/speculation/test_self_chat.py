@@ -78,6 +78,21 @@ def test_real_templates_word_a_chat_with_tools(model, file):
     assert all(given) and "Words" not in "".join(given)
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "{% if messages[1:] %}{{ raise_exception('one turn only') }}{% endif %}" + TEMPLATE,
+        "[user]{{ messages[-1].content }}@[assistant]",
+    ],
+    ids=["refuses", "leaves out"],
+)
+def test_a_template_for_single_turns_is_passed_over_before_the_run(model, source, capsys):
+    model.chat_templates = {DEFAULT: source}
+
+    assert _template(model) is None
+    assert "no chats" in capsys.readouterr().out
+
+
 def test_a_model_with_no_template_continues_the_corpus_and_one_with_a_template_mostly_chats(model):
     def openings(template) -> list[str]:
         syllabus, rng, tokenizer = (

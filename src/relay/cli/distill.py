@@ -197,12 +197,13 @@ def _check_writable(out: Path) -> None:
 
 
 def _template(checkpoint: "Checkpoint") -> "Template | None":
-    """Conversations as the front words them, if the model has a chat template."""
+    """Conversations as the front words them, if the model has a chat template that takes them."""
     from relay.front.prompt.chat_template import ChatTemplate
     from relay.front.prompt.rewording import fit
+    from relay.gateway.errors import ApiError
     from relay.grammar.calls.formats import MARKS, CallFormat
     from relay.model.chat_templates import DEFAULT, TOOL_USE
-    from relay.speculation.drafters.distilled.training.chats import Json, Template
+    from relay.speculation.drafters.distilled.training.chats import Chats, Json, Template
 
     if DEFAULT not in (sources := checkpoint.chat_templates):
         return None
@@ -216,7 +217,13 @@ def _template(checkpoint: "Checkpoint") -> "Template | None":
         return fit(with_tools if tools else plain, turns, tools, variables).prompt(turns, tools, variables)
 
     marks = MARKS[with_tools.call_format or CallFormat.TAGGED_JSON]
-    return Template(prompt, marks.begin + marks.call)
+    template = Template(prompt, marks.begin + marks.call)
+    try:
+        Chats(template, checkpoint.tokenizer(), ()).word_each_kind_of_turn()
+    except ApiError as error:
+        typer.echo(f"It will learn from no chats, only from plain text ({error}).")
+        return None
+    return template
 
 
 @contextmanager

@@ -25,10 +25,14 @@ if TYPE_CHECKING:
     from relay.model.hub import HubId
 
 _WHEN_IT_DRAFTS = "a draft model needs two or more stages, and adaptive speculation."
-_IN_EIGHT_BITS = (
+_INT8_WEIGHTS = (
     "--quantize int8 would halve the weights' memory and multiply several times as many rows a second. "
-    "--kv-cache-dtype int8 would halve the KV cache and attention's time. "
-    "They change tokens, by about as much as Q8_0 does."
+    "It changes tokens, by about as much as Q8_0 does."
+)
+_INT8_CACHE = "--kv-cache-dtype int8 would halve the KV cache and attention's time. It too changes tokens."
+_BIASED_KEYS = (
+    "--kv-cache-dtype int8 may spoil this model's answers: its keys have biases, which can be too large "
+    "for 8 bits. Compare some answers with and without the option."
 )
 # Which drafter a ring does use is told once it serves.
 _BEFORE_THE_CACHE = "A draft model that is named gets its memory before the KV cache does."
@@ -135,8 +139,18 @@ def _tell_conversions(checkpoint: Checkpoint, quantize: str | None, tell: Callab
         tell(f"{checkpoint.name} has no floats to round, so --quantize changes nothing.")
     if (more_gb := (model_bytes(loaded) - model_bytes(checkpoint)) / 1e9) >= 0.01:
         tell(f"--quantize {quantize} widens this model's weights: {more_gb:.2f} GB more memory.")
-    if not quantize and is_16_bit(checkpoint.config) and _is_all_floats(checkpoint):
-        tell(_IN_EIGHT_BITS)
+    _advise_on_eight_bits(checkpoint, quantize, tell)
+
+
+def _advise_on_eight_bits(checkpoint: Checkpoint, quantize: str | None, tell: Callable[[str], None]) -> None:
+    config = checkpoint.config
+    has_biased_keys = config.qkv_bias and not config.qk_norm  # See journal/int8-kv-cache.md.
+    if config.kv_cache_dtype == "int8" and has_biased_keys:
+        tell(_BIASED_KEYS)
+    if not quantize and is_16_bit(config) and _is_all_floats(checkpoint):
+        tell(_INT8_WEIGHTS)
+        if config.kv_cache_dtype == "auto" and config.allows_int8_cache and not has_biased_keys:
+            tell(_INT8_CACHE)
 
 
 def _is_all_floats(checkpoint: Checkpoint) -> bool:

@@ -76,6 +76,12 @@ class Chats:
             request, use, role = "", Use.STUDIED, "tool" if is_forced else "user"
             before, after = self._around(role, tools)
 
+    def word_each_kind_of_turn(self) -> None:
+        """So that a template which refuses one raises now, and not in the middle of a run."""
+        tools = [_tool(TOOLS[0])]
+        for role, offered in (("user", []), ("user", tools), ("tool", tools)):
+            self._around(role, offered)
+
     def _turn(
         self, rng: np.random.Generator, role: str, written: list[int], before: str, after: str
     ) -> Passage:
