@@ -1,15 +1,18 @@
 """A worker has no lease. It is registered while a coordinator hears it, and takes its plans from them."""
 
+from unittest.mock import Mock
+
 import pytest
 from msgspec.structs import replace
 
 from relay.cluster.plan import Member, Peer
-from relay.control import keys
+from relay.control import keys, wire
 from relay.control.membership import LEASE_S
 from relay.control.wire import Record
 from relay.control.worker_records import MAX_LIVES, WorkerRecords
 from relay.coordinator.workers import WRITE_EVERY_S
 from relay.placement.timing import Timing
+from relay.transport.tls import Holder
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
 from tools.simulator.etcd import ETCD
@@ -54,6 +57,16 @@ def test_a_worker_that_keeps_changing_its_record_costs_etcd_a_bounded_number_of_
 
     assert sim.etcd.view.members[SPARE].pid == 499
     assert sim.etcd.snapshot(keys.ROOT).revision - before <= 3 / WRITE_EVERY_S
+
+
+def test_a_worker_that_keeps_asking_for_all_the_news_is_sent_it_once():
+    sim, link = Simulation(), Mock(holder=Holder(SPARE, "worker"))
+    asking = wire.encode(Record(sim.workers[SPARE].membership.member, "", serial=0, wants_all=True))
+
+    for _ in range(10):
+        sim.gateways["gateway-0"].workers.on_frame(link, asking)
+
+    assert [wire.kind_of(call.args[0]) for call in link.send.call_args_list].count(wire.News) == 1
 
 
 def test_once_its_coordinators_call_a_worker_keeps_no_link_of_its_own_to_them():

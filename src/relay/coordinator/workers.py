@@ -80,6 +80,8 @@ class Workers:
     def on_frame(self, connection: Connection, frame: bytes) -> None:
         """On one that a worker has. Raises ProtocolError."""
         record = record_in(frame)
+        if connection in self._callers:  # The answer is on its way, and is far larger than the question.
+            record = replace(record, wants_all=False)
         self._callers[connection] = self._now_s()
         self._take(connection.holder.name, record, lambda news: connection.send(wire.encode(news)))
         connection.send(HEARTBEAT)

@@ -7,7 +7,7 @@ from relay.agent.host.child import Event
 from relay.system.terminal import Terminal
 
 STARTING = "Starting the worker; the first time, this compiles its kernels"
-REGISTERING = "Registering the worker with the cluster"
+REGISTERING = "Registering the worker, which must reach the last of some gateway's four ports"
 FRONT_IS_STARTING = "the front is starting, and must reach the last of some gateway's four ports"
 
 
