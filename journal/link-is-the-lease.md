@@ -61,6 +61,7 @@ A cell of 100 hollow workers formed with 97 proposals, where it had taken 261. T
 With each sync of the only gateway's disk taking 2 s, a lost stage was not replaced for as long as that lasted. etcd now runs with `--unsafe-no-fsync`, and the same run had no token for 2.7 s.
 A member that forgot a vote or an entry must not go on as if it had not, so its folder's name includes the kernel's boot id. After a reboot it has no disk, and joins as a learner.
 A folder in memory would do the same, but a container has 64 MB of that, and etcd needs 150.
+The plans must outlive a reboot all the same, so coordinators [save a copy](bugs/t1740-a-reboot-forgot-the-plans.md).
 
 ## Gossip
 

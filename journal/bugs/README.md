@@ -479,6 +479,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S1060](s1060-context-prefix-passed-for-a-key.md) | `relay keys revoke -` exited 0 for a key on one of grep's lines of context | mended | yes |
 | [S1217](s1217-etcds-password-was-printed.md) | The password of an etcd that wants a login was printed, and that etcd was called silent | mended |  |
 | [S1480](s1480-a-worker-undid-edits-of-the-keys.md) | A worker that saw an abandoned upgrade undid later edits of 0.3's keys | mended |  |
+| [S1741](s1741-a-worker-was-sent-all-the-news-again.md) | A worker was sent all the plans as often as it asked | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -561,6 +562,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T846](t846-append-was-taken-for-a-cut-line.md) | A line that was appended to a keys file was taken for the end of a cut one | mended |  |
 | [T900](t900-chats-behind-their-own-tenant.md) | Chats can wait over 15 s behind their own tenant's large request | **open** |  |
 | [T901](t901-borrower-loses-its-turn.md) | A request that claimed lent pages can lose them within its 8 s | **open** |  |
+| [T1740](t1740-a-reboot-forgot-the-plans.md) | A reboot of the gateway gave machines other layers than they held | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -42,7 +42,7 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
         machines.wait_until(lambda: all(keys_on_disk(each) == {"bob"} for each in (first, third)))
 
         # The third machine comes back with a disk from before a token was revoked.
-        shutil.copytree(third.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))
+        shutil.copytree(third.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.partial"))
         old_id = voters(first)[third.name]
         assert first.operate("token", f"--revoke={token}").returncode == 0
         power_off(machines, third)
@@ -96,7 +96,9 @@ def test_a_gateway_on_an_old_disk_catches_up_on_keys_before_it_answers(
         machines.wait_until(
             lambda: second.is_serving() and status_for(second, "sk-deleted-0123456789") == 200
         )
-        shutil.copytree(second.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.tmp"))
+        shutil.copytree(
+            second.folder.path, tmp_path / "old", ignore=shutil.ignore_patterns(".*", "*.partial")
+        )
         import_keys(first, "sk-kept-0123456789 bob\n")
         assert revoke_key(first, "sk-deleted-0123456789").returncode == 0
         machines.wait_until(lambda: status_for(second, "sk-deleted-0123456789") == 401)

@@ -76,3 +76,12 @@ def test_after_a_reboot_a_member_does_not_start_from_its_disk(tmp_path: Path, mo
 
     stamps = [1]
     assert [start(boot) for boot in ("one", "one", "two")] == ["new", "existing", "new"]
+
+
+@pytest.mark.parametrize("name", ["empty", "missing"])
+def test_with_no_boot_id_the_time_of_the_boot_tells_it(name: str, tmp_path: Path, monkeypatch):
+    (tmp_path / "empty").touch()
+    monkeypatch.setattr(member, "BOOT_ID", tmp_path / name)
+    monkeypatch.setattr(member.psutil, "boot_time", iter([1.0, 2.0]).__next__)
+
+    assert member.boot_id() != member.boot_id()

@@ -23,7 +23,7 @@ OPEN = "--host=0.0.0.0", "--no-worker"
 
 
 def copy_of(machine: Machine) -> Path:
-    ignore = shutil.ignore_patterns(".*", "*.tmp", "etcd", "*.log")
+    ignore = shutil.ignore_patterns(".*", "*.partial", "etcd", "*.log")
     return shutil.copytree(machine.folder.path, machine.folder.path.with_suffix(".old"), ignore=ignore)
 
 

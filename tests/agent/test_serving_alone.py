@@ -94,6 +94,7 @@ def test_a_hub_id_is_downloaded_and_then_served_offline_over_https_with_keys_tha
         fresh = machine.operate("keys", "create", "bob").stdout.strip()
         assert revoke_key(machine, key).returncode == 0
         machines.wait_until(lambda: [status_of("/v1/models", each) for each in (fresh, key)] == [200, 401])
+        machines.wait_until(machine.folder.plans.exists)
         stored = b"".join(file.read_bytes() for file in machine.folder.path.rglob("*") if file.is_file())
         assert not any(each.encode() in stored for each in (key, operators_key, fresh))
 

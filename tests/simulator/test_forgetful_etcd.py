@@ -32,6 +32,10 @@ def pause_until_replaced(sim: Simulation, stage: int, ring: int = 0) -> None:
     sim.run_for(15)
 
 
+def layers_by_name(sim: Simulation) -> dict[str, tuple[int, range]]:
+    return {spec.worker.name: (ring, spec.layers) for ring, plan in sim.plans.items() for spec in plan.stages}
+
+
 def assert_serves_and_mends(sim: Simulation) -> None:
     sim.run_until(lambda: sim.is_whole, limit_s=15)
     sim.run_for(5)
@@ -131,3 +135,44 @@ def test_an_etcd_that_takes_no_writes_is_named_as_what_stops_a_repair():
     assert "database space exceeded" in sim.gateways["gateway-0"].problem.told(to_operator=True)
     sim.etcd.is_full = False
     sim.run_until(lambda: sim.gateways["gateway-0"].problem is None, limit_s=10)
+
+
+@pytest.mark.parametrize("with_the_workers", [False, True])
+def test_after_a_reboot_has_emptied_etcd_each_machine_has_the_layers_that_it_had(with_the_workers):
+    sim = Simulation(rings=2)
+    pause_until_replaced(sim, 2)
+    saved, before = dict(sim.plans), layers_by_name(sim)
+
+    go_back(sim, EMPTY_DISK, restarting=["gateway-0", *(sim.workers if with_the_workers else ())])
+    sim.gateways["gateway-0"].saved_plans = saved
+    sim.run_for(15)
+
+    assert layers_by_name(sim) == before
+    assert_serves_and_mends(sim)
+
+
+def test_plans_that_were_saved_long_ago_stop_no_ring():
+    sim = Simulation()
+    saved = dict(sim.plans)
+    pause_until_replaced(sim, 2)
+
+    go_back(sim, EMPTY_DISK, restarting=["gateway-0"])
+    sim.gateways["gateway-0"].saved_plans = saved
+
+    assert_serves_and_mends(sim)
+
+
+def test_saved_plans_do_not_displace_a_ring_that_has_since_been_formed():
+    sim = Simulation(gateway_count=2)
+    pause_until_replaced(sim, 2)
+    saved = dict(sim.plans)
+    sim.crash("gateway-1")
+    go_back(sim, EMPTY_DISK, restarting=["gateway-0", *sim.workers])
+    sim.run_for(15)
+    work = sim.plans[0].work
+
+    sim.restart("gateway-1")
+    sim.gateways["gateway-1"].saved_plans = saved
+    sim.run_for(15)
+
+    assert sim.plans[0].work == work

@@ -19,9 +19,10 @@ def gateway(
     node_config: node.NodeConfig,
     port: node.ApiPort,
     advertise: node.ApiUrl,
-    listen: Annotated[str, Option(help="HOST:PORT, for fronts.")],
+    listen: Annotated[str, Option(help="HOST:PORT, for fronts and workers.")],
     agent: Annotated[str, Option(help="The control server of its agent, which says whom it may answer.")],
     accounts_dir: Annotated[Path, Option(help="Where usage and the records of requests are kept.")],
+    plans_file: Annotated[Path, Option(help="Where a copy of the plans is kept.")],
     proxy: node.Proxy = None,
     emulated: Annotated[str | None, Option(help="What is not real about the cluster, to show.")] = None,
     drain_s: node.DrainLimit = 600,
@@ -36,6 +37,7 @@ def gateway(
     from relay.coordinator.keys.api_keys import ApiKeys
     from relay.coordinator.pools import GatewaySettings, Pools
     from relay.coordinator.process import run_coordinator
+    from relay.coordinator.saved_plans import SavedPlans
     from relay.system import logs
     from relay.transport.tcp import split_address
     from relay.transport.tls import Credentials
@@ -46,6 +48,7 @@ def gateway(
         RealHost(credentials, [], proxy, listen_at=split_address(listen)),
         AgentsWord(agent, credentials),
     )
-    pools = Pools(host, GatewaySettings(name, site, advertise, emulated), NodeConfigFile(node_config))
+    settings = GatewaySettings(name, site, advertise, emulated)
+    pools = Pools(host, settings, NodeConfigFile(node_config), SavedPlans(plans_file))
     accounts = Accounts(name, accounts_dir)
     uvloop.run(run_coordinator(host, pools, ApiKeys(api, port, word), word, accounts, drain_s))

@@ -8,7 +8,7 @@ planner saw them, so two planners that commit at once can do no harm.
 
 import asyncio
 from collections import Counter
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from contextlib import suppress
 from typing import Literal
 
@@ -39,10 +39,12 @@ Holder = Literal["us", "another", "nobody"]  # Who holds the election.
 class Candidacy:
     """One gateway's planner, and the rule for when it may commit. No I/O."""
 
-    def __init__(self, planner: Planner, observe: Callable[[], Observation]) -> None:
+    def __init__(
+        self, planner: Planner, observe: Callable[[], Observation], saved: Mapping[int, Plan] | None = None
+    ) -> None:
         self._planner, self._observe = planner, observe
         self._unrepaired = Stopwatch[int]()  # By generation.
-        self._memory = PlanMemory(planner.settings.version_horizon)
+        self._memory = PlanMemory(planner.settings.version_horizon, saved or {})
 
     def proposal(
         self, view: View, holder: Holder, now_s: float, removed: Container[str] = ()

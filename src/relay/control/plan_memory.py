@@ -3,6 +3,9 @@
 Nodes never go back to an earlier plan, so such an etcd must be brought level with them. A gateway writes
 back the plans that it remembers, word for word, and their rings notice nothing. If no gateway remembers, the
 stages say that they are ahead, and etcd's own plan is given a later generation than any that they have seen.
+
+A gateway that has just started has only the plans that it saved. Those may be old, so they are written only
+into an etcd that has no others, which is then as if it had started from an old disk.
 """
 
 from collections.abc import Container, Iterator, Mapping
@@ -15,12 +18,16 @@ from relay.control.planner.decision import MAX_CHANGED_RINGS
 
 
 class PlanMemory:
-    def __init__(self, horizon: int) -> None:
-        self._horizon = horizon
+    def __init__(self, horizon: int, saved: Mapping[int, Plan]) -> None:
+        self._horizon, self._saved = horizon, saved
         self._known: dict[int, Plan] = {}  # The latest that etcd has ever shown, by ring.
 
     def corrections(self, view: View, unheard: Container[Peer]) -> list[Plan]:
         """What must be written before anything is decided. Call on every view."""
+        if not view.plans.items() <= self._saved.items():
+            self._saved = {}
+        if missing := [plan for ring, plan in self._saved.items() if ring not in view.plans]:
+            return missing[:MAX_CHANGED_RINGS]
         plans, outdated = {ring: plan for ring, plan in view.plans.items() if not flaw(plan)}, set[int]()
         for ring, plan in plans.items():
             if ring not in self._known or _follows(plan, self._known[ring]):

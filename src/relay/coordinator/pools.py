@@ -13,13 +13,14 @@ import structlog
 
 from relay.cluster.cells import Shape
 from relay.cluster.joining.replica import Replica
-from relay.cluster.plan import LEAST_HORIZON, Member, Peer
+from relay.cluster.plan import LEAST_HORIZON, Member, Peer, Plan
 from relay.control.host import RealHost
 from relay.control.node_config import CANNOT_OPEN, NodeConfigFile, PoolConfig
 from relay.coordinator.fronts import Authorizer, Fronts
 from relay.coordinator.monitoring.ring_metrics import RingMetrics
 from relay.coordinator.pool_facts import PoolFacts, find_facts
 from relay.coordinator.rings import Rings
+from relay.coordinator.saved_plans import SavedPlans
 from relay.coordinator.switchboard import Switchboard
 from relay.errors import UserError, first_of
 from relay.placement.placer import Placer
@@ -50,8 +51,11 @@ class OpenPool:
 
 
 class Pools:
-    def __init__(self, host: RealHost, settings: GatewaySettings, node_config: NodeConfigFile) -> None:
+    def __init__(
+        self, host: RealHost, settings: GatewaySettings, node_config: NodeConfigFile, saved: SavedPlans
+    ) -> None:
         self._host, self._settings, self._node_config = host, settings, node_config
+        self._saved = saved
         self._open: dict[str, OpenPool] = {}
         self._wanted: dict[str, PoolConfig] = {}
         self._facts: dict[str, asyncio.Task[PoolFacts]] = {}  # By record, which cells share.
@@ -71,6 +75,13 @@ class Pools:
     @property
     def are_others_elsewhere(self) -> bool:
         return not all(config.is_held for config in self._node_config().pools)
+
+    async def keep_plans_saved(self) -> None:
+        """For ever."""
+        await self._saved.follow(self._plans)
+
+    def _plans(self) -> dict[str, dict[int, Plan]]:
+        return {id: self._open[id].rings.view.plans if id in self._open else {} for id in self._wanted}
 
     def drain(self) -> None:
         self._is_draining = True
@@ -151,4 +162,5 @@ class Pools:
         me = Member(peer, "gateway", os.getpid(), facts.fingerprint, is_unnamed=not config.names)
         host = self._host.in_pool(config.id, datagrams=not serving.tcp_only)
         rings = Rings(host, me, Placer(timing, facts.context), planning, facts.vocabulary, settings.emulated)
+        rings.saved_plans = self._saved.of(config.id)
         return OpenPool(config.id, facts, rings, Fronts(host, rings), RingMetrics(rings, facts.name), timing)

@@ -82,6 +82,7 @@ async def run_coordinator(
             host.credentials.keep_fresh(),
             word.follow(pools.on_earlier_cache),
             pools.run(switchboard, authorizer_for),
+            pools.keep_plans_saved(),
         ]
         tasks = [group.create_task(chore) for chore in chores]
         await word.has_opened.wait()

@@ -6,7 +6,7 @@ from contextlib import asynccontextmanager
 
 import structlog
 
-from relay.cluster.plan import MAX_IDLE_RINGS, Forwarded, Member, Peer, View
+from relay.cluster.plan import MAX_IDLE_RINGS, Forwarded, Member, Peer, Plan, View
 from relay.control import wire
 from relay.control.election import Candidacy, dissent, run_planner
 from relay.control.host import Host
@@ -131,6 +131,7 @@ class Rings:
         self.fronts_naming: set[bool] = set()  # ...and whether they do by that of each front that it hears.
         self.is_used_by_fronts = False  # Some front has a stream for it, or may yet have.
         self.departed: frozenset[str] = frozenset()  # Machines that have moved to other pools.
+        self.saved_plans: Mapping[int, Plan] = {}  # From an earlier life. Set them before joining.
         self._dissent: list[str] = []
         self._inquiries = Inquiries(self._placer.monitor.rings.values(), self._links.send, self._now_s)
 
@@ -139,7 +140,7 @@ class Rings:
         try:
             await self.membership.join()
             async with asyncio.TaskGroup() as group:
-                candidacy = Candidacy(Planner(self._planning), self._placer.monitor.observe)
+                candidacy = Candidacy(Planner(self._planning), self._placer.monitor.observe, self.saved_plans)
                 planning = run_planner(self.membership, candidacy, self._gone)
                 chores = (self.membership.run(), self.workers.run(), planning, self._tick(), self._ping())
                 tasks = [group.create_task(chore) for chore in chores]

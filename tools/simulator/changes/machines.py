@@ -150,7 +150,9 @@ class _Pools(Pools):
     def __init__(
         self, node_config: Callable[[], NodeConfig], prepare: Callable[[PoolConfig], OpenPool]
     ) -> None:
-        super().__init__(cast(Any, None), GatewaySettings("", "", ""), cast(Any, node_config))
+        super().__init__(
+            cast(Any, None), GatewaySettings("", "", ""), cast(Any, node_config), cast(Any, None)
+        )
         self._prepare_now = prepare
 
     async def _prepare(self, order: PoolConfig) -> OpenPool:

@@ -41,10 +41,10 @@ def _free_bytes(folder: Path) -> int:
 
 def boot_id() -> str:
     """It changes whenever writes that were never synced may have been lost."""
-    try:
-        return BOOT_ID.read_text()
-    except OSError:
-        return str(psutil.boot_time())
+    with suppress(OSError):
+        if found := BOOT_ID.read_text().strip():  # A container may mask it with an empty file.
+            return found
+    return str(psutil.boot_time())
 
 
 def place_for_etcd(folder: StateFolder) -> Path:

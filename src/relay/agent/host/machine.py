@@ -72,6 +72,7 @@ class Machine:
             tls_dir=self.folder.gateway.directory,
             agent=self.listeners.from_here(ports.control_server),
             accounts_dir=self.folder.accounts,
+            plans_file=self.folder.plans,
             listen=join_address(self.listeners.bind, ports.coordinator),
             port=api.port,
             advertise=api.url(self.listeners.advertise),

@@ -54,6 +54,7 @@ class StateFolder:
         self.control_server_authority = self.secrets / "registrars"  # Signs nothing that a worker holds.
         self.outside_etcd = Credentials(self.secrets / "etcd")
         self.etcd = path / "etcd"
+        self.plans = path / "plans" / "saved.json"  # For an etcd that starts afresh.
         self.serve_command = path / "serve-command.json"  # What `relay serve` was last given here.
         self.roster_file = path / "roster.json"
         self.keys_folder = path / "keys"  # A file for each shard.
@@ -80,7 +81,7 @@ class StateFolder:
         ours = (
             *("identity.json", "roster.json", "roster.sealed", "orders.json", "port-from-*"),
             *(f"keys.sealed/{SHARD_GLOB}", "secrets/*/ca*.pem"),
-            *(f"specs/{SPEC_GLOB}.json", self.serve_command.name, *FORMER_FILES),
+            *(f"specs/{SPEC_GLOB}.json", self.serve_command.name, "plans/saved.json", *FORMER_FILES),
         )
         for file in (file for pattern in ours for file in self.path.glob(pattern)):
             file.unlink()
