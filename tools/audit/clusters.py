@@ -108,6 +108,11 @@ class Machine:
         kill(self.processes())
         self.process.wait()
 
+    def begin_a_boot(self) -> None:
+        """A disk of etcd is named for the kernel's boot, which here never changes. So it gets another's name."""
+        for disk in list(self.folder.glob("etcd/*")):
+            disk.rename(disk.with_name(os.urandom(8).hex()))
+
 
 class Cluster:
     """What can be seen of any cluster. It is *whole* when all its nodes are healthy and all its rings serve."""

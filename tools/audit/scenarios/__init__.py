@@ -3,6 +3,7 @@
 from scenarios import (
     api,
     changes,
+    control,
     faults,
     fronts,
     keys,
@@ -53,6 +54,9 @@ SCENARIOS = {
         keys.key_files,
         upgrades.from_03,
         upgrades.from_04,
+        control.reboots,
+        control.two_gateways,
+        control.seven_gateways,
         state.old_etcd,
         state.changed_disks,
         changes.replacements,

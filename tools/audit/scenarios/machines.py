@@ -20,6 +20,7 @@ EVERY_LINK = None, None
 
 
 async def power_cut(run: Run, cluster: Machines, bound: str | None, what: str, *machines: Machine, meanwhile=None):
+    """With `meanwhile` the boot stays the same, as in a restored snapshot, so that an old disk of etcd is used."""
     victims = await cluster.nodes_of(*machines)
     async with run.fault(cluster, bound, what, victims, may_stall=not bound, may_lack_partner=bound == "stage"):
         cluster.power_off(*machines)
@@ -27,6 +28,8 @@ async def power_cut(run: Run, cluster: Machines, bound: str | None, what: str, *
         if meanwhile:
             meanwhile()
         for machine in machines:
+            if not meanwhile:
+                machine.begin_a_boot()
             for file in files_in(machine.folder / "kv-cache"):  # They must come from the disk, and not from memory.
                 with file.open("rb") as opened:
                     os.posix_fadvise(opened.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
