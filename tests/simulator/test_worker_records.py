@@ -13,6 +13,7 @@ from relay.control.worker_records import MAX_LIVES, WorkerRecords
 from relay.coordinator.workers import WRITE_EVERY_S
 from relay.placement.timing import Timing
 from relay.transport.tls import Holder
+from tests.known_issues.marks import known_issue
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
 from tools.simulator.etcd import ETCD
@@ -113,6 +114,18 @@ def test_a_coordinator_that_was_paused_gives_up_no_worker():
         return not gateway.view.members.keys() >= sim.workers.keys()
 
     assert not sim.clock.run_until(lacks_one, sim.clock.now_s + 2 * LEASE_S)
+
+
+@known_issue("T1742")
+def test_a_coordinator_that_was_paused_brings_back_no_dead_worker():
+    sim = Simulation(gateway_count=2)
+    (process := sim.node("gateway-1").process).pause()
+    sim.crash(SPARE, power_loss=True)
+    sim.run_until(lambda: SPARE not in registered(sim), limit_s=3 * LEASE_S)
+
+    process.resume()
+
+    assert not sim.clock.run_until(lambda: SPARE in registered(sim), sim.clock.now_s + 2 * LEASE_S)
 
 
 def test_a_worker_that_only_one_coordinator_hears_is_known_to_both():

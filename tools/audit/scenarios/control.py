@@ -16,8 +16,8 @@ async def places(cluster: Machines) -> dict[str, int]:
     return {node["name"]: node["stage"] for node in await cluster.nodes(role="stage")}
 
 
-def given_up(cluster: Machines) -> list[str]:
-    return [line for log in cluster.logs().values() for line in log.splitlines() if "worker given up" in line]
+def given_up(cluster: Machines) -> set[str]:
+    return {line for log in cluster.logs().values() for line in log.splitlines() if "worker given up" in line}
 
 
 async def lose_stage(run: Run, cluster: Machines, stage: int, when: str, bound: str | None = "stage") -> None:
@@ -54,7 +54,7 @@ async def two_gateways(run: Run) -> None:
             await lose_stage(run, cluster, 3, "after that")
             for starved in cluster.machines[:2]:
                 node = await cluster.stage(run.rng.randrange(2, 4))
-                victims, before = [node, *await cluster.nodes_of(starved)], len(given_up(cluster))
+                victims, before = [node, *await cluster.nodes_of(starved)], given_up(cluster)
                 async with run.fault(cluster, None, f"stage {node['stage']} lost, with a starved coordinator", victims):
                     others = {name: at for name, at in (await places(cluster)).items() if name != node["name"]}
                     async with starving(await coordinator_on(cluster, starved)):
@@ -63,7 +63,7 @@ async def two_gateways(run: Run) -> None:
                         await asyncio.sleep(12)
                     lost.start()
                 run.saw("P10", "the other stages stay", others.items() <= (await places(cluster)).items())
-                wrongly = [line for line in given_up(cluster)[before:] if node["name"] not in line]
+                wrongly = [line for line in given_up(cluster) - before if node["name"] not in line]
                 run.saw("P10", "sound workers given up", wrongly, [])
 
 
@@ -96,11 +96,11 @@ async def seven_gateways(run: Run) -> None:
         await eventually(cluster.is_home, 60)
         async with run.load(cluster, 12):
             for city in run.rng.sample(CITIES, 4):
-                before, is_ours = len(given_up(cluster)), city == "sydney"
+                before, is_ours = given_up(cluster), city == "sydney"
                 victims = await (cluster.nodes() if is_ours else cluster.nodes(site=city))
                 async with run.fault(cluster, None, f"{city} is lost", victims, may_stall=is_ours):
                     cluster.cut((city, None), (None, city))
                     await asyncio.sleep(18)
                     cluster.cut(EVERY_LINK, loss=0)
-                wrongly = [line for line in given_up(cluster)[before:] if city not in line.partition("worker=")[2]]
+                wrongly = [line for line in given_up(cluster) - before if city not in line.partition("worker=")[2]]
                 run.saw("P10", f"workers given up outside {city}", wrongly, [])
