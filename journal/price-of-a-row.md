@@ -3,6 +3,7 @@
 **A step reads each stream's KV cache once, whatever its rows. Each stage now measures that cost apart, drafts are priced by it, and a chain leaves in one step where that is cheaper.
 In virtual time, agents went from 0.90 times off to 1.7 with VNNI, and to 1.3 with AVX2. Off itself became 1.4 times as fast for them.**
 Chat at 64 streams gains from cheaper rows, and hardly from this. At 300 streams on 32 cores the ring is full, and speculation gains nothing.
+**Real processes with AVX2 gained less: 1.08 for the median agent, and 1.26 in total.** See [the end](#real-runs-on-32-cores).
 
 ## The problem
 
@@ -69,7 +70,40 @@ The median stream made 2.09 tokens a second off and 3.32 on, which is 1.59, and 
 - **An uneven split trades the floor for the gain.** Layers 4/7/7/6 gave 2.16 at 64 streams, but 0.93 at 300, of which 0.95 with no drafts at all.
 - **First tokens.** The slowest came 0.1 to 0.8 s later than off's, often past the bound of 1.25 times or 250 ms. Faster streams also send more prompts, and each figure is the worst of 15 to 130.
 
-## A stall on 32 cores
+## Real runs on 32 cores
 
-One pair of runs had 64 chats with `int8` on an EPYC with AVX2, drafted by the base 135M. Off made 3.27 tokens a second. On made 3.39, **12 requests failed, and first tokens took up to 48 s.**
-One of the trees' terms could be an integer, so their kernels were compiled again in mid-step, which had taken 18 s on our own machine. That is fixed, and the pair has not been run again.
+All stages shared one AMD EPYC with AVX2, at seven threads each, with `int8` weights and cache and the four cities' delays. The base 135M drafted, not the instruction-tuned one.
+Each cell is one run of 40 s, off and then on. No request failed, and the nine answers that were checked equalled the reference, seven of them with speculation.
+
+| | median stream | slowest 1% | total | first token's p99, s | what held drafts back most |
+|---|---|---|---|---|---|
+| 64 chats | 2.36, 2.51 | 2.34, 2.42 | 147, 173 | 27.7, 1.7 | the guard, 38% of the time, and the budget's rests, 34% |
+| 32 agents | 3.08, 3.32 | 3.08, 3.01 | 98, 124 | 1.44, 1.41 | the guard, 53% |
+| 300 chats | 1.26, 1.33 | 1.18, 1.31 | 337, 385 | 53, 47 | prompts, 70% |
+
+**The aim of 1.2 for the median was missed.** Only the agents' pair is a clean one.
+
+- During both runs of 64 chats the host took away two to four cores' worth of time, and more from off.
+- At 300 the ring was still working off its first prompts, and 2% of tokens were drafted. So that ratio is the machine's drift.
+- The planner split the layers 6/7/6/5 for off, and 5/7/7/5 for on. A step cost 13 to 20 ms, and a row 0.8 to 1.2 ms more.
+- With drafts, at 64 chats and for agents, no stage was over 67% busy, and the sibling took 8 to 11% of the first. **So the guards bound it, and not the cores.**
+- At 300 streams each stage spent 7 to 14% of its time outside its layers and sampler. That has not been profiled.
+
+An earlier pair lost 12 requests, since an integer among the trees' terms had their kernels compiled again in mid-step. That is fixed.
+
+### Why the guards bind
+
+With a step's and a row's costs added, as these runs show them, and more noise, virtual time does the same. A drafter gets credit only if the ring has room for 3.5 rows a token
+(`TokenBudget.savable_share`), where a sibling sends 1.2. Without credit, the poorest stream's funds bound all reading. It is then never read, gains nothing, and keeps the guard's charge high.
+
+| on over off, in virtual time: median, slowest | as it is | room for 2 rows | and the price over `1 + 2 × promise × price` |
+|---|---|---|---|
+| 64 chats, that EPYC's costs | 1.11, 0.99 | 1.17, 1.00 | 1.28, 1.03 |
+| 32 agents, likewise | 1.22, 1.07 | 1.28, 1.04 | 1.33, 1.06 |
+| 150 chats, a Zen 5's costs | 1.01, **0.91** | 1.19, 0.97 | 1.24, 0.99 |
+
+With both, the toy's median is within 1% of what it was before this entry's work in `steady`, `storm` and `lan`, and 2% lower at eight streams. Allowing more misses in a row changed nothing. Room for 1.2 rows lowered the slowest of 220 streams from 0.93 to 0.91.
+**Neither change is in the code yet.**
+
+**On a ring that is busy but not full, the slowest 1% made 0.91 to 0.94 of off over 40 s** in those simulations, at 120 to 300 streams. At 150 streams, 0.02 of that remains with no drafts, from the uneven split and Python.
+The guard's slack is for a whole answer, of which 40 s is under half. `python -m tests.simulator.floor 7000:7120`, which compares whole answers, missed in none of its 120 cases.
