@@ -17,6 +17,8 @@ from relay.testbed.emulator.proxy import Proxy
 from relay.testbed.profile import Profile
 from relay.transport.certificates import Authority
 from relay.transport.connection import Connection, Dialer
+from relay.transport.paths.calls import ANSWER_MARK, CALL_ID_BYTES
+from relay.transport.paths.steering import GONE_MARK
 from relay.transport.paths.switch import Switch
 from relay.transport.paths.trunks import Node, Pool, in_order
 from relay.transport.tls import Credentials
@@ -228,6 +230,38 @@ async def test_a_forwarder_cannot_have_another_node_answer_a_call(tmp_path: Path
         assert not echo.opened and not cluster.callers["d"]
 
 
+async def test_a_node_that_garbles_the_calls_that_it_is_given_keeps_no_link_from_opening(
+    tmp_path: Path,
+) -> None:
+    """It answers them itself, so it is always quicker than a forwarder."""
+
+    def garble(receiver: str, parcel: bytes) -> tuple[str, bytes]:
+        return "a", ANSWER_MARK + parcel[1 : 1 + CALL_ID_BYTES] + b"no record of TLS"
+
+    async with cluster_of(tmp_path, (*NAMES, "d"), dial_only="ab") as cluster:
+        _meddle(cluster.switches["d"], garble)
+        await until(lambda: {"c", "d"} <= set(cluster.switches["a"].trunks.ways_to("b")))
+        (echo := cluster.dial("a", "b")).send(FRAMES)
+
+        assert await echo.has_returned(FRAMES)
+        assert echo.forwarder == "c"
+
+
+async def test_only_its_peer_or_its_forwarder_can_end_a_link(tmp_path: Path) -> None:
+    """Every way is probed, so each learns the link's id."""
+    async with cluster_of(tmp_path, (*NAMES, "d"), dial_only="abd") as cluster:
+        (echo := cluster.dial("a", "b")).send(FRAMES)
+        assert await echo.has_returned(FRAMES)
+        (link_id,), other = cluster.switches["a"]._links, cluster.switches["d"].trunks
+        await until(lambda: "c" in other.ways_to("a"))
+
+        other.send("c", "a", GONE_MARK + link_id)
+        (after_it := cluster.dial("d", "a")).send(FRAMES)
+
+        assert await after_it.has_returned(FRAMES)
+        assert [each.is_open for each in echo.opened] == [True]
+
+
 @pytest.mark.long
 @pytest.mark.untimed
 async def test_nothing_is_forwarded_for_a_removed_node(tmp_path: Path) -> None:
@@ -239,6 +273,15 @@ async def test_nothing_is_forwarded_for_a_removed_node(tmp_path: Path) -> None:
 
         await until(lambda: "a" not in forwarder.trunks.ways_to("a"))
         assert "b" in forwarder.trunks.ways_to("b")
+
+
+async def test_a_removed_node_is_refused_behind_a_forwarder_that_has_not_heard(tmp_path: Path) -> None:
+    issue(tmp_path, "b").removed.add(["a"])
+    async with cluster_of(tmp_path, dial_only="ab") as cluster:
+        (echo := cluster.dial("a", "b")).send(FRAMES[:1])
+
+        await until(lambda: len(echo.opened) > 1)
+        assert not echo.frames and not cluster.callers["b"]
 
 
 @pytest.mark.parametrize("dial_only", ["", "ab"])
@@ -256,6 +299,27 @@ async def test_a_certificate_expires_by_the_gateways_date(tmp_path: Path, dial_o
         clocks[0].publish(str(40 * DAY_S))
         (echo := cluster.dial("a", "b")).send(FRAMES)
         assert await echo.has_returned(FRAMES)
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+async def test_a_gateway_forwards_before_every_silent_worker_has_been_tried(tmp_path: Path) -> None:
+    """In a pool that is all behind NAT, nobody can reach a worker until then."""
+    issue(tmp_path, "b", role="gateway")
+    tried = list[asyncio.StreamWriter]()
+    with closing(await asyncio.start_server(lambda _, each: tried.append(each), LOOPBACK)) as silent:
+        address = f"{LOOPBACK}:{silent.sockets[0].getsockname()[1]}"
+        workers = [Node(f"w{number}", "", address) for number in range(60)]
+        async with cluster_of(tmp_path, ("b",)) as cluster:
+            trunks = cluster.stack.enter_context(closing(Switch(issue(tmp_path, "a"), None))).trunks
+            trunks.meet(Node("b", "", cluster.addresses["b"]))
+            trunks.know("", Pool(workers, (), datagrams=False))
+
+            await until(lambda: trunks.ways_to("b"))
+
+            assert len(tried) < len(workers)
+        for each in tried:
+            each.close()
 
 
 def test_forwarders_are_taken_from_each_site_in_turn() -> None:

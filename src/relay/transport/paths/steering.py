@@ -94,9 +94,9 @@ class Steering:
         if self._link.is_by_trunk:
             self._trunks.send(self._chooser.way, self.peer, GONE_MARK + self.id)
 
-    def on_gone(self, way: Way) -> None:
-        """Anyone could say so. But the node that carries a link could end it anyway."""
-        if way == self._chooser.way:
+    def on_gone(self, way: Way, sender: str) -> None:
+        """Only the node that carries the link vouches for the `sender`. But that one could end it anyway."""
+        if (way, sender) == (self._chooser.way, self.peer):
             self._connection.abort()
 
     def on_forwarded(self, note: bytes, way: Way) -> bool:

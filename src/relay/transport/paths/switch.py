@@ -109,18 +109,22 @@ class Switch:
             else:
                 connection.abort()  # Its peer has offered the same keys twice.
 
-    def call(self, dialer: "PathDialer", name: str) -> None:
+    def call(self, dialer: "PathDialer", name: str, failures: int) -> None:
+        """Any way can spoil a call that it is given. So after a failure, each in turn gets one of its own."""
         self.trunks.seek(name)
         if ways := self.trunks.ways_to(name):
-            call_id, handshake = (
-                secrets.token_bytes(CALL_ID_BYTES),
-                Handshake(self.credentials.links_context, Offer.draw()),
-            )
-            self._calls[call_id] = _Call(handshake, dialer)
-            asyncio.get_running_loop().call_later(CALL_S, self._calls.pop, call_id, None)
-            hello = handshake.feed(b"")
-            for way in ways:
-                self.trunks.send(way, name, CALL_MARK + call_id + hello)
+            self._call_by(ways, dialer, name)
+        if failures and len(ways) > 1:
+            self._call_by([ways[failures % len(ways)]], dialer, name)
+
+    def _call_by(self, ways: list[Way], dialer: "PathDialer", name: str) -> None:
+        call_id = secrets.token_bytes(CALL_ID_BYTES)
+        handshake = Handshake(self.credentials.links_context, Offer.draw())
+        self._calls[call_id] = _Call(handshake, dialer)
+        asyncio.get_running_loop().call_later(CALL_S, self._calls.pop, call_id, None)
+        hello = handshake.feed(b"")
+        for way in ways:
+            self.trunks.send(way, name, CALL_MARK + call_id + hello)
 
     def _on_parcel(self, way: Way, sender: str, parcel: bytes) -> None:
         if (link := self._links.get(parcel[:ID_BYTES])) and link.on_forwarded(parcel, way):
@@ -132,7 +136,7 @@ class Switch:
             if mark == NOTE_MARK and not link:
                 self.trunks.send(way, sender, GONE_MARK + parcel[:ID_BYTES])
             elif mark == GONE_MARK and (link := self._links.get(parcel[1:])):
-                link.on_gone(way)
+                link.on_gone(way, sender)
             elif mark == CALL_MARK:
                 self._answer(way, sender, call_id, data)
             elif mark == ANSWER_MARK and call_id in self._calls:
@@ -214,17 +218,17 @@ class PathDialer(Dialer):
         if connection.is_open:
             super()._opened(connection)
 
-    def _call_after(self, wait_s: float) -> None:
+    def _call_after(self, wait_s: float, failures: int = 0) -> None:
         if self._timer:
             self._timer.cancel()
         if self.name:
-            self._timer = asyncio.get_running_loop().call_later(wait_s, self._call, self.name)
+            self._timer = asyncio.get_running_loop().call_later(wait_s, self._call, self.name, failures)
 
-    def _call(self, name: str) -> None:
+    def _call(self, name: str, failures: int) -> None:
         if self.is_waiting:
             if not self.is_shaking_hands:  # A peer that is only busy would be as slow by any way.
-                self._switch.call(self, name)
-            self._call_after(self._recalls.draw_s())
+                self._switch.call(self, name, failures)
+            self._call_after(self._recalls.draw_s(), failures + 1)
 
     def _opened(self, connection: Connection) -> None:
         if self.name not in (None, other := connection.holder.name):

@@ -243,7 +243,12 @@ class Trunks:
                 found.append(name)
             elif name not in removed and dialling.rests_until_s <= now_s:
                 ready[name] = dialling
-        likeliest = sorted(ready, key=lambda name: (not ready[name].attempt, ready[name].failures))
+        # Behind NAT each worker takes seconds to fail, and meanwhile nobody could reach us.
+        has_any_failed = any(each.failures for each in self._dialling.values())
+        sure = {node.name for node in self._gateways if has_any_failed}
+        likeliest = sorted(
+            ready, key=lambda name: (not ready[name].attempt, name not in sure, ready[name].failures)
+        )
         for name in likeliest[: max(FORWARDERS - len(found), 1)]:
             self._dial(name)
         return found
