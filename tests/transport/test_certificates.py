@@ -1,12 +1,18 @@
 """What an authority issues, and who can read its keys."""
 
+import ssl
 import stat
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from ipaddress import ip_address
 from pathlib import Path
 
+import pytest
 from cryptography import x509
 
+from relay.transport.certificates import Authority
+from relay.transport.datagrams.formats import Offer
+from relay.transport.paths.calls import Handshake
+from relay.transport.tls import Credentials
 from tools.certificates import issue
 
 
@@ -43,3 +49,13 @@ def test_hosts_are_named_in_the_certificate(tmp_path: Path) -> None:
     names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
 
     assert {"etcd-1.example", ip_address("192.0.2.1")} <= {name.value for name in names}
+
+
+def test_an_expired_nodes_certificate_is_no_control_servers(tmp_path: Path) -> None:
+    """Not even to a folder that has no other authority than the nodes' own."""
+    expired = Authority.at(tmp_path).issue(Credentials(tmp_path / "old"), "old", "worker", timedelta(days=-1))
+    client = Handshake(issue(tmp_path, "node").control_server_context(), Offer.draw())
+    server = Handshake(expired.server_context(), None)
+
+    with pytest.raises(ssl.SSLCertVerificationError, match="expired"):
+        client.feed(server.feed(client.feed(b"")))

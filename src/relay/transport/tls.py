@@ -112,10 +112,9 @@ class Credentials:
 
     def control_server_context(self) -> ssl.SSLContext:
         """Control servers have an authority of their own, so that no worker can pose as one."""
-        authority = (
-            self.control_server_authority if self.control_server_authority.exists() else self.authority
-        )
-        return self._show_certificate(at_any_date(trusting(authority.read_bytes())))
+        if not self.control_server_authority.exists():
+            return self.client_context()
+        return self._show_certificate(at_any_date(trusting(self.control_server_authority.read_bytes())))
 
     def control_server_urls(self) -> list[str]:
         return [f"https://{address}" for address in self.gateways()]
