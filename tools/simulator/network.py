@@ -204,7 +204,7 @@ class Network:
         return self._can_dial(a, b) or self._can_dial(b, a)
 
     def _can_dial(self, a: Process, b: Process) -> bool:
-        return self.reaches(a, b) and self.reaches(b, a) and not self.dials_only(b.name)
+        return not self.dials_only(b.name) and self.reaches(a, b) and self.reaches(b, a)
 
     def carries(self, source: Process, target: Process) -> bool:
         if self.reaches(source, target) and not (
