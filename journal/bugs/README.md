@@ -433,6 +433,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1091](h1091-held-tokens-die-with-their-core.md) | A slowed stream's held tokens are lost with their core, once its model has no ring | **open** |  |
 | [H1440](h1440-a-port-served-only-the-dead.md) | A busy agent's port served only callers that had left, and kept closed connections | mended |  |
 | [H1701](h1701-a-template-for-one-turn-ended-distilling.md) | A chat template for single turns ended `relay distill` in mid-run | mended |  |
+| [H1722](h1722-gateway-tried-last-behind-nat.md) | In a large pool behind NAT, a worker could not be reached for most of a minute after it started | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -480,6 +481,8 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S1217](s1217-etcds-password-was-printed.md) | The password of an etcd that wants a login was printed, and that etcd was called silent | mended |  |
 | [S1480](s1480-a-worker-undid-edits-of-the-keys.md) | A worker that saw an abandoned upgrade undid later edits of 0.3's keys | mended |  |
 | [S1741](s1741-a-worker-was-sent-all-the-news-again.md) | A worker was sent all the plans as often as it asked | mended |  |
+| [S1720](s1720-a-spare-ends-forwarded-links.md) | A spare could end a forwarded link that it did not carry, or keep one from opening | mended |  |
+| [S1721](s1721-expired-certificate-as-a-control-server.md) | A folder with no control servers' authority took an expired worker's certificate for a control server's | mended |  |
 | [F1](f1-lopsided-split.md) | A drafter's file made a ring of two lopsided | mended |  |
 | [F2](f2-grammar-twice.md) | A JSON schema on one machine halved speculation's speed | mended | yes |
 | [F3](f3-sibling-reads-again.md) | A sibling beside a small KV cache halved the speed | mended | yes |
@@ -593,3 +596,4 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [D1062](d1062-the-pause-outlasts-stall-s.md) | One slowed stream held up a change, and with it every tenant | mended | yes |
 | [D971](d971-two-tests-needed-a-fifth-of-a-core.md) | Two tests of a helper's limits needed a fifth of a core | mended |  |
 | [D972](d972-two-tests-had-races.md) | Two tests had races | mended |  |
+| [D1723](d1723-traceback-as-an-agent-stops.md) | A busy gateway's agent could log an `InvalidStateError` as it stopped | mended |  |

@@ -59,6 +59,7 @@ MAX_HANDED_BACK_BYTES = 128 * 2**20  # The largest tokenizers take a third of th
 MAX_JOIN_REQUEST_BYTES = 8192  # Anyone at all may send one.
 CONNECTIONS_PER_NODE = 64
 IDLE_CONNECTION_S = 75.0
+LAST_REPLIES_S, LAST_HANDLERS_S = 0.2, 5.0  # As it stops: until it hangs up, and until it waits no more.
 ACCESS_LOOK_S = 0.05
 ETCD_CALL = "/v3/{call:kv/(range|txn|put|deleterange)|lease/[a-z]+|watch}"  # Not its members, or its users.
 NO_MEMBER = "this gateway runs no member of etcd"
@@ -71,6 +72,31 @@ NODES: Sequence[Role] = ("worker", "gateway")
 FRONTS_TOO: Sequence[Role] = (*NODES, "front")
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+
+
+@asynccontextmanager
+async def serving(app: web.Application) -> AsyncIterator[web.Server]:
+    """Hanging up ends the last handlers. If aiohttp's own timeout met one's end, it would log a traceback."""
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        handler_cancellation=True,
+        keepalive_timeout=IDLE_CONNECTION_S,
+        shutdown_timeout=LAST_HANDLERS_S,
+    )
+    await runner.setup()
+    server = cast(web.Server, runner.server)
+    try:
+        yield server
+    finally:
+        asyncio.get_running_loop().call_later(LAST_REPLIES_S, _hang_up, server)
+        await runner.cleanup()
+
+
+def _hang_up(server: web.Server) -> None:
+    for connection in server.connections:
+        if connection.transport:
+            connection.transport.abort()
 
 
 class ControlServerOwner(Protocol):
@@ -125,21 +151,9 @@ class ControlServer:
         app.router.add_post("/readmit", self._readmit)
         app.add_routes(self._admin.routes(partial(self._identify, roles=GATEWAYS)))
         app.add_routes(self._pool_status.routes(partial(self._identify, roles=GATEWAYS)))
-        runner = web.AppRunner(
-            app,
-            access_log=None,
-            handler_cancellation=True,
-            keepalive_timeout=IDLE_CONNECTION_S,
-            shutdown_timeout=0.1,
-        )
-        await runner.setup()
-        try:
-            with closing(
-                Door(listen_on(host, port), context, cast(web.Server, runner.server), CONNECTIONS_PER_NODE)
-            ):
+        async with serving(app) as server:
+            with closing(Door(listen_on(host, port), context, server, CONNECTIONS_PER_NODE)):
                 yield
-        finally:
-            await runner.cleanup()
 
     @web.middleware
     async def _check_protocols(self, request: web.Request, handler: Handler) -> web.StreamResponse:
