@@ -47,7 +47,7 @@ With the gateway cut from Perth, which is no hop, a restart in Brisbane cost 10.
 
 **The limit** is the longer trip. Round Melbourne and Perth by Sydney, it grows from 160 to 190 ms, so about 0.85 is left. Round Sydney and
 Melbourne by Brisbane it is 230 ms, or 0.7, and the first stage's way to the gateway may grow too. We did not find why that run kept only 0.46; the speed before the faults
-varied from 412 to 579 tokens a second.
+varied from 412 to 579 tokens a second. [A later run](audits/paths-0.7.md) kept 0.67, as much as a direct hop of the same length.
 
 **A sound link** sends no probe. Batches of 94 kB cost both ends together 1.39 to 2.04 ms of processor time before, and 1.69 to 1.91 ms after, in four alternating runs.
 

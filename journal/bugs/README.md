@@ -567,6 +567,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T901](t901-borrower-loses-its-turn.md) | A request that claimed lent pages can lose them within its 8 s | **open** |  |
 | [T1740](t1740-a-reboot-forgot-the-plans.md) | A reboot of the gateway gave machines other layers than they held | mended |  |
 | [T1742](t1742-a-dead-worker-is-listed-again.md) | A coordinator that wakes from a pause registers a dead worker again | **open** |  |
+| [T1724](t1724-every-way-is-thin.md) | Where every way to a city is thin, links keep moving, and datagrams are slower than TCP | **open** |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |
