@@ -1,7 +1,7 @@
 # Workers with no lease, and an etcd that does not sync, from outside
 
 No answer was wrong or cut. A reboot lost the plans ([T1740](../bugs/t1740-a-reboot-forgot-the-plans.md), mended), and a woken coordinator lists a dead worker again ([T1742](../bugs/t1742-a-dead-worker-is-listed-again.md), open).
-Reading found [S1741](../bugs/s1741-a-worker-was-sent-all-the-news-again.md).
+A worker crashed in its first fetch ([H1743](../bugs/h1743-first-fetch-found-no-gateway.md), mended). Reading found [S1741](../bugs/s1741-a-worker-was-sent-all-the-news-again.md).
 
 By someone who wrote none of [that design](../link-is-the-lease.md), with the toy, on four cores of a Xeon (Ice Lake, 2.8 GHz) that other tests kept over 90% busy. So no time here proves much.
 
@@ -11,8 +11,8 @@ By someone who wrote none of [that design](../link-is-the-lease.md), with the to
 |---|---|---|
 | Exact tokens, and no silent end (P1 to P3, P6) | `two-gateways`, seed 81: 98 requests. One gateway reboots as a stage dies, and each coordinator is starved as another does. | Kept |
 | No sound stage is replaced, or sound worker given up (P10) | The same | Kept by the logs. The judge said broken, since the scenario took an earlier victim's lines for new ones. It is mended, and was not run again. |
-| Stages keep their layers through a reboot (P61) | `reboots`, seed 80 | Broken, and mended. With the fix the plan came back both times. After all had rebooted, one stage went to its partner, which the planner allows, and the scenario now does too. That run's oracle found its port taken, so only plain streams were compared. |
-| A lost stage is back in 3 s (P41) | `reboots` and `two-gateways` | Kept in four of five. The other took 6.6 s, a second after a straggler had been moved, on cores that were 92% busy. |
+| Stages keep their layers through a reboot (P61) | `reboots`, seed 80 | Broken, and mended. With the fix the plan came back both times. After all had rebooted, one stage went to its partner, which the planner allows, and the scenario now does too. That run's oracle found its port taken, so only plain streams were compared. A third run compared all, and broke only P10, by H1743. |
+| A lost stage is back in 3 s (P41) | `reboots` and `two-gateways` | Kept in six of seven. The other took 6.6 s, a second after a straggler had been moved, on cores that were 92% busy. |
 | A repair with one coordinator paused, or cut from some workers or from etcd | Drawn runs in virtual time, for 150 s | All exact, and mended within 2.2 s. In one, a gateway that was cut from a whole city also replaced the sound stage there. That rule is older than this design. |
 | A worker that is cut from every gateway, for 3 to 70 s, keeps its stage and registers again | 28 drawn runs, some of them restarts | Kept, within 1 s |
 | Nothing that was confirmed lives only in etcd (P8) | By reading | It holds members, plans, and drains, which a node remembers itself |

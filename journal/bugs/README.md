@@ -434,6 +434,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1440](h1440-a-port-served-only-the-dead.md) | A busy agent's port served only callers that had left, and kept closed connections | mended |  |
 | [H1701](h1701-a-template-for-one-turn-ended-distilling.md) | A chat template for single turns ended `relay distill` in mid-run | mended |  |
 | [H1722](h1722-gateway-tried-last-behind-nat.md) | In a large pool behind NAT, a worker could not be reached for most of a minute after it started | mended |  |
+| [H1743](h1743-first-fetch-found-no-gateway.md) | A worker could crash as it first fetched its layers | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |

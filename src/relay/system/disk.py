@@ -37,13 +37,14 @@ class Watched(Generic[Value]):
         self._path, self._parse = path, parse
         self._text, self._value = "", parse("")
         self._look_s = 0.0
+        self._has_looked = False  # Until then no thread may count on another's look.
 
     def look_again(self) -> None:
         """Check the file at the next call, however soon that is."""
         self._look_s = 0.0
 
     def __call__(self) -> Value:
-        if (now_s := time.monotonic()) >= self._look_s:
+        if (now_s := time.monotonic()) >= self._look_s or not self._has_looked:
             self._look_s = now_s + LOOK_EVERY_S
             try:
                 text = self._read()
@@ -51,6 +52,7 @@ class Watched(Generic[Value]):
                 text = self._text
             if text != self._text:
                 self._text, self._value = text, self._parse(text)
+            self._has_looked = True
         return self._value
 
     def publish(self, text: str) -> None:
