@@ -102,5 +102,5 @@ async def seven_gateways(run: Run) -> None:
                     cluster.cut((city, None), (None, city))
                     await asyncio.sleep(18)
                     cluster.cut(EVERY_LINK, loss=0)
-                wrongly = [line for line in given_up(cluster) - before if city not in line.partition("worker=")[2]]
+                wrongly = [line for line in given_up(cluster) - before if f'"worker": "{city}-' not in line]
                 run.saw("P10", f"workers given up outside {city}", wrongly, [])
