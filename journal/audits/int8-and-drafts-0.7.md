@@ -10,13 +10,13 @@ By someone who wrote none of that code, on four cores of a Xeon (Ice Lake, 2.8 G
 | Existing types keep 0.6's bits | 68 random models of mixed types and every kind of layer, with trees, in both releases. SmolLM2-135M as stored and in `q8_0`, against 0.6's `relay reference`. | Kept |
 | A row's bits depend on its path alone | 284 random models, most with the new types, on VNNI, AVX2 or portable tiles. Up to nine streams shared up to 1,560 tokens, with trees of up to 130 rows, rollbacks, and NaN or noise in unused slots. | Kept |
 | The new types compute the right thing | Every architecture's tiny files, and latent heads of several widths, against the stored model. Rows from zero and subnormal to 1e17. | Kept, but for large biases of keys |
-| Exact after a fault | The 360M with both options, its sibling and `--standby`: twelve streams on shared prompts, and three stages killed. The 135M with no spare, whose ring shrank and then lost its first stage. 36 simulated seeds with both options. | Kept: all 61 answers were whole and exact. Usage equalled what clients were told. |
+| Exact after a fault | The 360M with both options, its sibling and `--standby`: twelve streams on shared prompts, and three stages killed, before the fixes and after. The 135M with no spare, whose ring shrank and then lost its first stage. 36 simulated seeds with both options. | Kept: all 88 answers were whole and exact. Usage equalled what clients were told. |
 | Any processor may join | A ring of a VNNI and an AVX2 build, whose AVX2 worker was killed | Kept |
 | A page serves only its own type and tenant | One state folder, restarted with and without the options in turn | Kept. Each type found its own stored pages again, and another tenant found none. |
 | A resume never joins two types | Across a restart with `--kv-cache-dtype int8`, and across `relay model replace` | Refused with `fingerprint_mismatch` |
 | Commands keep the options | `relay config set`, `relay model replace` and a restart, with a joiner | Kept. `config set` refuses the two by name. |
 | 0.6's drafters work | One that 0.6 distilled, on the same 15 requests in both releases | Kept: 107 accepted drafts, against 62 |
-| No step waits for a compiler | The 360M's first requests | Broken: a first stage hung for 10 s and exited. Its author had [just fixed that](../price-of-a-row.md), and no later run compiled in a step. |
+| No step waits for a compiler | The 360M's first requests | Broken: a first stage hung for 10 s and exited. Its author had [just fixed that](../price-of-a-row.md), and the same run then compiled nothing. |
 
 Not checked: real AMX, ARM, a trained model other than SmolLM2, `relay model add`, and a named draft model on small workers.
 
