@@ -11,6 +11,7 @@ from random import Random
 from threading import Timer
 
 import pytest
+from structlog.testing import capture_logs
 
 from relay.accounts.database import FILE, Database
 from relay.accounts.open_requests import MAX_USERS_A_DAY, OTHER_USERS, Accounts, Caller, OpenRequest
@@ -24,6 +25,7 @@ from relay.cluster.keys.tenants import Tenant
 from relay.gateway.protocol.bills import Label, Line, Summary
 from relay.gateway.protocol.messages import Report, Start
 from relay.ring.messages import Job
+from relay.system.logs import USAGE_LOST
 from tests.gateway.billing import (
     ACME,
     accounts_in,
@@ -217,3 +219,26 @@ def test_open_streams_counts_are_saved_without_their_lines_and_outlive_their_coo
     with closing(Database(tmp_path)) as database:
         copy_some(database, other)
         assert total(database) == total(other) == Counts(3, 30, 0, 4 + 5 + 5)
+
+
+def test_the_notice_of_lost_usage_has_open_streams_latest_counts_and_none_that_were_saved(tmp_path):
+    async def story() -> None:
+        accounts, job = accounts_in(tmp_path), Job("acme", (1,) * 10, 99, Sampling(0))
+        running = asyncio.create_task(accounts.run())
+        with ExitStack() as stack:
+            starts = [Start(1, (), job, (), Label(serial)) for serial in "ab"]
+            saved, unsaved = (
+                stack.enter_context(accounts.metering(each, ACME, Tenant("acme"))).request for each in starts
+            )
+            for tokens in (1, 5):
+                accounts.on_told([(each, Line(10, 0, tokens)) for each in (saved, unsaved)])
+            await accounts.finish(math.inf)
+            running.cancel()  # As if its disk had stalled.
+            await asyncio.wait([running])
+            accounts.on_told([(unsaved, Line(10, 0, 70))])
+            await accounts.finish()
+
+    with capture_logs() as said:
+        asyncio.run(story())
+
+    assert said[-1]["event"] == USAGE_LOST and str(Counts(1, 10, 0, 70)) in said[-1]["notice"]

@@ -55,6 +55,7 @@ class OpenRequest:
         self.sends = 0  # As in `Bill`: those that came here.
         self.row_name = f"{LINE}{label.serial}\n{caller.tenant}"  # No tenant can reach another's lines.
         self._told: Line | None = None  # The latest.
+        self.grown_in = 0  # The version of the usage log in which the `outputs_row` last raised its count.
         self.streams: set[MeteredStream] = set()  # Those that are open.
         self.prompt_tokens = 0  # Zero until a ring has accepted it.
         self.generated_tokens = self.accepted_drafts = self.recoveries = 0  # Of streams that have ended.
@@ -154,6 +155,9 @@ class Accounts:
         while not (is_saved := await self.usage_log.saved()) and time.monotonic() < deadline_s:  # noqa: ASYNC110
             await asyncio.sleep(RETRY_S)
         if not is_saved:
+            for request in self._open_requests.values():  # So that the notice counts their latest tokens.
+                if (line := request.line) and not self.usage_log.has_saved(request.grown_in):
+                    self.usage_log.put(line)
             notice = f"No disk has taken this gateway's last usage: {self.usage_log.unsaved}."
             log.error(USAGE_LOST, notice=notice)
         await self.usage_log.records_written()
@@ -179,16 +183,19 @@ class Accounts:
                     self.write_record(request)
 
     def on_told(self, lines: Sequence[tuple[OpenRequest, Line]]) -> None:
-        has_news, are_few = False, len(lines) * OUTPUTS_A_LINE < len(self._outputs)
+        grown, are_few = list[OpenRequest](), len(lines) * OUTPUTS_A_LINE < len(self._outputs)
         for request, line in lines:
             if not self._is_billed(request):
                 continue
             if not are_few and request.take_if_longer(line):
-                self._outputs[request.row_name], has_news = line.output_tokens, True
+                self._outputs[request.row_name] = line.output_tokens
+                grown.append(request)
             else:
                 self.usage_log.put(request.take(line))
-        if has_news:
+        if grown:
             self.usage_log.put(outputs_row(self._outputs))
+        for request in grown:
+            request.grown_in = self.usage_log.tail.version
 
     def _is_billed(self, request: OpenRequest) -> bool:
         """A link that its front has left may deliver a line after the request's end."""

@@ -75,8 +75,12 @@ class UsageLog:
 
     @property
     def unsaved(self) -> Counts:
+        """The whole of each line that no disk has as it is now."""
         lines = (row.counts for _, row in self.tail.changed(self._saved) if row.name.startswith(LINE))
         return reduce(Counts.plus, lines, Counts())
+
+    def has_saved(self, version: int) -> bool:
+        return version <= self._saved
 
     def put(self, row: Row) -> None:
         self.tail.put(row)
