@@ -49,7 +49,7 @@ The open stream's row is mostly not the stream's. It has the 960 packets a secon
 
 A loop is *late* if five of its last eight timers were 0.1 s late, so no single pause counts. A front's passes are short however far behind it is, so its timer also waits its turn among the streams.
 
-Refusing everything while late, and nothing otherwise, would let in all who are waiting each time that it opens. So lateness sets a *room* instead: the requests that were open. Shedding is blind to tenants, which would undo the fair queue, so each key's first four requests and all resumes have a room of their own.
+Refusing everything while late, and nothing otherwise, would let in all who are waiting each time that it opens. So lateness sets a *room* instead: the requests that were open. Shedding is blind to tenants, which would undo the fair queue, so each key's first four requests have a room of their own, and resumes have [another](bugs/h1761-resumes-kept-out-quiet-callers.md).
 
 One gateway, whose front the usual load kept 80% busy. One run each, with a `Retry-After` of 2 to 5 s:
 

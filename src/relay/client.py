@@ -126,6 +126,7 @@ class Client:
                 for chunk in _on_top_of(usage or {}, self._read(self._urls[gateway], path, body)):
                     received += chunk.token_ids
                     names = {"id": chunk.id, "system_fingerprint": chunk.system_fingerprint}
+                    body = {"resume": None, **body}  # A full gateway looks for it only at the start.
                     body |= {"seed": chunk.seed, "resume": {"token_ids": received, **names}}
                     give_up_s = None if chunk.token_ids else give_up_s
                     usage = chunk.usage if chunk.token_ids else usage  # With no token, nothing is billed.

@@ -6,6 +6,7 @@ import httpx
 import pytest
 
 from relay.client import SILENCE_S, Client, RelayError
+from relay.front.http.shedding import PEEK_BYTES
 from relay.gateway.errors import bad_field, error_for
 from relay.placement.terms import Reason
 from relay.placement.timing import Timing
@@ -138,6 +139,22 @@ def test_the_usage_of_a_resumed_answer_is_the_sum_of_what_its_requests_are_bille
         chunks = list(client.complete("a", stream_options={"include_usage": True}))
 
     assert [chunk.usage for chunk in chunks] == [usage(10, 0, 1), usage(21, 8, 2)]
+
+
+def test_a_full_gateway_can_tell_the_resume_of_a_long_prompt(monkeypatch):
+    bodies = []
+
+    def reply(_, request: httpx.Request) -> httpx.Response:
+        choice = CHOICE if bodies else CHOICE | {"finish_reason": None}
+        bodies.append(request.content)
+        return httpx.Response(200, content=event(ENDING | {"choices": [choice]}))
+
+    monkeypatch.setattr(httpx.HTTPTransport, "handle_request", reply)
+
+    with Client("http://127.0.0.1:1") as client:
+        list(client.complete("a" * PEEK_BYTES))
+
+    assert [b'"resume"' in each[:PEEK_BYTES] for each in bodies] == [False, True]
 
 
 def test_every_try_sends_the_request_as_it_was_when_the_caller_made_it(monkeypatch):

@@ -19,7 +19,7 @@ CHAT, MESSAGES = "/v1/chat/completions", "/v1/messages"
 
 
 def room_with(requests: int, caller: object = "flood") -> Room:
-    (room := Room()).count(caller, requests, is_favoured=False)
+    (room := Room()).count(caller, requests, "other")
     return room
 
 
@@ -40,7 +40,7 @@ def test_a_pause_is_no_overload_and_an_overload_ends_with_its_cause():
 def test_nothing_is_refused_until_a_loop_is_late():
     (room := room_with(100_000)).see(1, is_late=False)
 
-    assert room.takes(1, is_favoured=False)
+    assert room.takes(1, "other")
 
 
 def test_a_machine_that_is_always_late_still_takes_ordinary_load():
@@ -48,26 +48,34 @@ def test_a_machine_that_is_always_late_still_takes_ordinary_load():
     for second in range(1000):
         room.see(second, is_late=True)
 
-    assert LEAST_ROOM > 300 and room.takes(1000, is_favoured=False)
+    assert LEAST_ROOM > 300 and room.takes(1000, "other")
 
 
 def test_requests_come_in_again_as_soon_as_the_load_goes_and_soon_there_is_no_bound():
     (room := room_with(2000)).see(0.1, is_late=True)
-    assert not room.takes(0.1, is_favoured=False)
+    assert not room.takes(0.1, "other")
 
-    room.count("flood", -100, is_favoured=False)
-    assert room.takes(0.1, is_favoured=False)
-    room.count("flood", 8100, is_favoured=False)
-    assert not room.takes(1, is_favoured=False) and room.takes(10, is_favoured=False)
+    room.count("flood", -100, "other")
+    assert room.takes(0.1, "other")
+    room.count("flood", 8100, "other")
+    assert not room.takes(1, "other") and room.takes(10, "other")
 
 
 def test_many_quiet_callers_are_bounded_too():
     room = Room()
     for caller in range(2000):
-        room.count(caller, 1, is_favoured=True)
+        room.count(caller, 1, "quiet")
     room.see(0.1, is_late=True)
 
-    assert room.is_quiet("new") and not room.takes(0.1, is_favoured=True)
+    assert room.is_quiet("new") and not room.takes(0.1, "quiet")
+
+
+@pytest.mark.parametrize(("flood", "spared"), [("resume", "quiet"), ("quiet", "resume")])
+def test_resumes_and_quiet_callers_do_not_keep_each_other_out(flood, spared):
+    (room := Room()).count("flood", 2000, flood)
+    room.see(0.1, is_late=True)
+
+    assert not room.takes(0.1, flood) and room.takes(0.1, spared)
 
 
 def answer_of_a_full_front(

@@ -11,8 +11,10 @@ import asyncio
 import math
 import random
 import time
+from collections import Counter
 from collections.abc import Callable, Container, Hashable
 from contextlib import suppress
+from typing import Literal
 
 from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
@@ -25,16 +27,19 @@ from relay.placement.terms import Reason
 LEAST_ROOM = 512  # However slow its machine, a process takes this many.
 SHRINK_PER_S = 0.05
 GROWTH_PER_S2 = 0.05  # By a twentieth in the first second, and to double within five.
-FEW_REQUESTS = 4  # A caller's first so many are *favoured*, as resumes are. Those have a room to themselves.
+FEW_REQUESTS = 4  # A caller's first so many are *quiet*.
 RETRY_AFTER_S = 3, 8  # Spread out, or those who were refused together would come back together.
 PEEK_BYTES, PEEK_S = 64 * 2**10, 1.0
+
+# Each of the first two has a room to itself, since any caller can send a flood of resumes.
+Kind = Literal["quiet", "resume", "other"]
 
 
 class Room:
     """No I/O."""
 
     def __init__(self) -> None:
-        self._callers, self._open, self._favoured = TenantShares(), 0, 0
+        self._callers, self._open = TenantShares(), Counter[Kind]()
         self._least, self._late_s, self._seen_s = math.inf, 0.0, 0.0
 
     def see(self, now_s: float, *, is_late: bool) -> None:
@@ -42,7 +47,7 @@ class Room:
         if is_late:
             kept = (1 - SHRINK_PER_S) ** min(now_s - self._seen_s, 1)
             self._least, self._late_s = (
-                max(kept * min(self._size(self._seen_s), self._open), LEAST_ROOM),
+                max(kept * min(self._size(self._seen_s), self._open.total()), LEAST_ROOM),
                 now_s,
             )
         self._seen_s = now_s
@@ -53,13 +58,12 @@ class Room:
     def is_quiet(self, caller: Hashable) -> bool:
         return self._callers.held(caller) < FEW_REQUESTS
 
-    def takes(self, now_s: float, *, is_favoured: bool) -> bool:
-        return (self._favoured if is_favoured else self._open) < self._size(now_s)
+    def takes(self, now_s: float, kind: Kind) -> bool:
+        return (self._open.total() if kind == "other" else self._open[kind]) < self._size(now_s)
 
-    def count(self, caller: Hashable, requests: int, *, is_favoured: bool) -> None:
+    def count(self, caller: Hashable, requests: int, kind: Kind) -> None:
         self._callers.add(caller, requests)
-        self._open += requests
-        self._favoured += requests * is_favoured
+        self._open[kind] += requests
 
 
 class Shedding:
@@ -74,16 +78,18 @@ class Shedding:
         if scope["method"] != "POST" or scope["path"] not in self._paths:
             return await self._app(scope, receive, send)
         room, caller = self._room, keys_in(Headers(scope=scope)) or (scope.get("client") or ("",))[0]
-        if not (is_favoured := room.is_quiet(caller)) and not room.takes(time.monotonic(), is_favoured=False):
-            is_favoured, receive = await _looks_like_a_resume(receive)
-        if not room.takes(time.monotonic(), is_favoured=is_favoured):
+        kind: Kind = "quiet" if room.is_quiet(caller) else "other"
+        if not room.takes(time.monotonic(), kind):
+            is_resume, receive = await _looks_like_a_resume(receive)
+            kind = "resume" if is_resume else kind
+        if not room.takes(time.monotonic(), kind):
             self._on_refusal()
             return await _overloaded().response()(scope, receive, send)
-        room.count(caller, 1, is_favoured=is_favoured)
+        room.count(caller, 1, kind)
         try:
             await self._app(scope, receive, send)
         finally:
-            room.count(caller, -1, is_favoured=is_favoured)
+            room.count(caller, -1, kind)
 
 
 async def _looks_like_a_resume(receive: Receive) -> tuple[bool, Receive]:
