@@ -110,3 +110,12 @@ def test_a_request_that_was_only_refused_is_cut_unless_there_was_a_surge():
     extra = Outcome(SEED, 5, is_extra=True, troubles=["429 full"], refused_s=9)
 
     assert [summary(each)["cut"] for each in ([refused], [refused, extra], [begun, extra])] == [1, 0, 1]
+
+
+@pytest.mark.parametrize(
+    ("sent_s", "troubles"), [(6, []), (6, ["429 rate_limit_exceeded"]), (2, ["429 full"]), (20, ["429 full"])]
+)
+def test_a_surge_excuses_only_its_own_refusals(sent_s, troubles):
+    extra = Outcome(SEED, 5, is_extra=True, troubles=["429 full"], refused_s=9)
+
+    assert summary([Outcome(SEED, sent_s, troubles=troubles), extra])["cut"] == 1

@@ -43,7 +43,7 @@ class Outcome(Struct, gc=False):
 
     @property
     def was_only_refused(self) -> bool:
-        return not self.tokens and all(each.startswith("429") for each in self.troubles)
+        return not self.tokens and {*self.troubles} == {"429 full"}
 
     @property
     def has_broken(self) -> bool:
@@ -74,7 +74,7 @@ def summary(outcomes: Sequence[Outcome]) -> dict[str, object]:
         "most_at_once": max(Counter(second for each in begun for second in each.held).values(), default=0),
         "tokens": sum(each.tokens for each in outcomes),
         "wrong": sum(each.is_wrong for each in outcomes),
-        "cut": sum(not (surge and each.was_only_refused) for each in unfinished),
+        "cut": sum(not (int(each.sent_s) in surge and each.was_only_refused) for each in unfinished),
         "refused": sum(each.refused_s > 0 for each in outcomes),
         "resumed": sum(len(each.urls) > 1 and each.has_broken for each in outcomes),
         "troubles": dict(Counter(trouble for each in outcomes for trouble in each.troubles).most_common(5)),
