@@ -69,6 +69,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L1200](l1200-a-fast-clock-closed-today.md) | After a gateway's clock was ahead, usage was dropped | mended | yes |
 | [L1460](l1460-long-hung-front-was-removed.md) | A front that had hung for ten seconds was removed without `--force` | mended | yes |
 | [L1500](l1500-one-force-removed-three-holders.md) | After one removal by force, the last copies of some usage were removed with no warning | mended |  |
+| [L1760](l1760-restarted-coordinator-forgot-a-hung-front.md) | A coordinator that restarted forgot a hung front | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -435,6 +436,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1701](h1701-a-template-for-one-turn-ended-distilling.md) | A chat template for single turns ended `relay distill` in mid-run | mended |  |
 | [H1722](h1722-gateway-tried-last-behind-nat.md) | In a large pool behind NAT, a worker could not be reached for most of a minute after it started | mended |  |
 | [H1743](h1743-first-fetch-found-no-gateway.md) | A worker could crash as it first fetched its layers | mended |  |
+| [H1761](h1761-resumes-kept-out-quiet-callers.md) | At a full front, one key's resumes kept out quiet callers, and a long resume was refused | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -596,6 +598,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [D933](d933-opencode-was-not-told-the-context.md) | The set-up of opencode did not give it the model's context | mended |  |
 | [D1054](d1054-going-back-with-a-later-gateway.md) | The steps to go back left out a gateway that joined after the upgrade | mended |  |
 | [D1062](d1062-the-pause-outlasts-stall-s.md) | One slowed stream held up a change, and with it every tenant | mended | yes |
+| [D1762](d1762-notice-of-lost-usage-was-short.md) | The notice of lost usage left out open streams | mended |  |
 | [D971](d971-two-tests-needed-a-fifth-of-a-core.md) | Two tests of a helper's limits needed a fifth of a core | mended |  |
 | [D972](d972-two-tests-had-races.md) | Two tests had races | mended |  |
 | [D1723](d1723-traceback-as-an-agent-stops.md) | A busy gateway's agent could log an `InvalidStateError` as it stopped | mended |  |

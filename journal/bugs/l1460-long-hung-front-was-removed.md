@@ -21,4 +21,4 @@ A core remembers each front whose link it dropped for silence while requests wer
 
 ## Cost
 
-A front that loses power or its network during requests looks the same, so its removal needs `--force` too. A core that restarts forgets such fronts.
+A front that loses power or its network during requests looks the same, so its removal needs `--force` too. For a coordinator that restarts, see [L1760](l1760-restarted-coordinator-forgot-a-hung-front.md).

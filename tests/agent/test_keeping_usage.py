@@ -150,6 +150,20 @@ def test_a_front_that_hangs_in_a_request_is_not_taken_for_gone_once_its_links_ar
     machines.wait_until(lambda: billed(gateway) == cut.result() > 0)
 
 
+def test_a_front_that_hung_before_its_coordinator_started_again_is_not_taken_for_gone(machines):
+    (gateway,) = gateways_of(machines, 1)
+    front = machines.join("front", gateway.token("--front"), "--front", "--front-processes=1")
+    machines.wait_until(front.is_serving)
+    for each in (front.child("front"), psutil.Process(front.process.pid)):
+        each.suspend()
+    machines.reboot(gateway)
+    machines.wait_until(gateway.is_serving)
+
+    refused = gateway.operate("remove", front.name)
+    assert refused.returncode == 1 and "--force" in refused.stderr
+    assert gateway.operate("remove", front.name, "--force").returncode == 0
+
+
 @pytest.mark.parametrize("count", [3, 2])  # Of two, etcd loses its quorum with either's agent.
 def test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has_stopped(machines, count):
     first, *_, hung = gateways_of(machines, count)

@@ -141,6 +141,7 @@ class Fronts:
         self._waits_told_s = 0.0
         self._gathering: asyncio.TimerHandle | None = None
         self.hung: set[str] = set()  # Those that fell silent with requests open, and have not been back.
+        self.seen: set[str] = set()  # All that have had a link.
 
     @property
     def present(self) -> dict[str, Hello]:
@@ -181,7 +182,8 @@ class Fronts:
             hellos = [link.hello for link in self._links.values() if not link.differs]
             self._rings.fronts_naming = {hello.is_named for hello in hellos}
             self._rings.is_used_by_fronts = not all(hello.is_drained for hello in hellos)
-            self.hung = {name for name in self.hung if name not in self._host.removed()}
+            self.seen = {name for name in self.seen if name not in self._host.removed()}
+            self.hung &= self.seen
             standing, now_s = self._authorizer.standing(), self._host.now_s()
             for connection, link in list(self._links.items()):
                 if link.silence.tick(now_s) > self._timing.forget_s:
@@ -216,6 +218,7 @@ class Fronts:
         differs = bool(
             SPOKEN.differences(hello.protocols) or differences(hello.fingerprint, [standing.fingerprint])
         )
+        self.seen.add(name)
         self.hung.discard(name)
         self._links[connection] = _Link(name, hello, channel, HeartbeatTimer(self._host.now_s()), differs)
 

@@ -28,6 +28,7 @@ def _describe(pool: OpenPool) -> Status:
         links=[replace(link, pool=pool.id) for link in part.links],
         pools=[PoolSummary(pool.id, part.model, pool.rings.is_named, part.problem, part.is_stuck)],
         hung_fronts=sorted(pool.fronts.hung),
+        seen_fronts=sorted(pool.fronts.seen),
     )
 
 

@@ -85,6 +85,7 @@ class Status(Struct, frozen=True):
     pools: list[PoolSummary] = []  # Those that it describes.
     all_pools: list[str] = []  # The ids of the cluster's.
     hung_fronts: list[str] = []  # They fell silent with requests open, so they may hold usage.
+    seen_fronts: list[str] = []  # Since its coordinator started. Any other may have hung before that.
 
     def about_drafters(self) -> list[str]:
         """Those that the rings do use, which depends on their first stages' memory."""
@@ -112,4 +113,5 @@ def merged(parts: Sequence[Status]) -> Status:
         pools=pools,
         notices=[notice for part in parts for notice in part.notices],
         hung_fronts=sorted({name for part in parts for name in part.hung_fronts}),
+        seen_fronts=sorted({name for part in parts for name in part.seen_fronts}),
     )

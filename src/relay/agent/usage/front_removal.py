@@ -23,7 +23,7 @@ class FrontSeen(StrEnum):
     """What one gateway knows of that machine."""
 
     STOPPED = "stopped"  # Its agent has said so.
-    LINKED = "linked"  # Its front has a link to this gateway's coordinator, or hung in a request on one.
+    LINKED = "linked"  # Its front has a link to this gateway's coordinator, or may have hung on one.
     CALLING = "calling"  # Its agent has lately called. It may have been killed since.
     ABSENT = "absent"
 
