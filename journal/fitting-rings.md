@@ -34,6 +34,8 @@ computed only its one new layer from the stored outputs of the stage before, the
 this would meet a bound of 20 s, and it missed by 7. A flat 3 s would split a ring at every crash of a worker, which restarts in about 5 s, and would throw away agents' long
 contexts for a short pause. So `patience_s` cuts the wait only where that can keep the bound, and no other ring serves. The price: at such a load, an absence of 4 to 10 s costs two splits.
 
+**After a power cut** the wait is 50 s, from the first machine's return. Machines boot tens of seconds apart, and every stored page belongs to the old split ([T1781](bugs/t1781-a-restarted-ring-came-back-short-and-cold.md)).
+
 **A machine that comes and goes.** Timed by each absence alone, one that is away for 5 s in every 10 is never left out. So close absences add up. And one
 that is back for 15 s at a time would cost two splits a cycle, so its probation grows fourfold each time (`absences.py`).
 

@@ -437,6 +437,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1722](h1722-gateway-tried-last-behind-nat.md) | In a large pool behind NAT, a worker could not be reached for most of a minute after it started | mended |  |
 | [H1743](h1743-first-fetch-found-no-gateway.md) | A worker could crash as it first fetched its layers | mended |  |
 | [H1761](h1761-resumes-kept-out-quiet-callers.md) | At a full front, one key's resumes kept out quiet callers, and a long resume was refused | mended |  |
+| [H1780](h1780-a-shrink-cut-a-long-stream.md) | A ring that shrank ended a long stream, though its machine was back in 15 s | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -571,6 +572,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T1740](t1740-a-reboot-forgot-the-plans.md) | A reboot of the gateway gave machines other layers than they held | mended |  |
 | [T1742](t1742-a-dead-worker-is-listed-again.md) | A coordinator that wakes from a pause registers a dead worker again | **open** |  |
 | [T1724](t1724-every-way-is-thin.md) | Where every way to a city is thin, links keep moving, and datagrams are slower than TCP | **open** |  |
+| [T1781](t1781-a-restarted-ring-came-back-short-and-cold.md) | After a power cut, a ring came back on its first machines alone, and cold | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

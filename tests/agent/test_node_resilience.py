@@ -124,6 +124,8 @@ def test_a_worker_that_holds_the_interpreters_lock_is_ended_from_outside(pair: C
 
     pair.machines.wait_until(lambda: pair.pid(pair.second) not in (None, pid), WAIT_S)
     assert pair.second.has_said("had been silent")
+    # If it was slow to restart, the first serves alone until the ring has grown back.
+    pair.machines.wait_until(lambda: {0, 1} <= {node.stage for node in pair.first.nodes().values()}, WAIT_S)
     pair.assert_serves()
 
 

@@ -9,9 +9,11 @@ from relay.agent.admin.draining import drainable
 from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.gateway.errors import ApiError
+from relay.placement.terms import Reason
 from tests.simulator.load import cluster, job, longest_gap_s
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
+from tools.simulator.simulation import LAYER_BYTES, PAGE_BYTES
 
 
 def without_spares(**settings) -> Simulation:
@@ -160,3 +162,54 @@ def test_twins_that_lose_most_of_their_machines_become_one_short_ring_and_then_t
     assert sim.plans[0].twin == 1 and len(ring(sim, 0)) == len(ring(sim, 1)) == 4
     sim.finish()
     assert all(each.tokens == sim.unsplit(each.job)[: len(each.tokens)] for each in streams)
+
+
+def with_little_to_spare(**settings) -> Simulation:
+    """A ring of three has a KV cache of 14 pages."""
+    pages = LAYER_BYTES // PAGE_BYTES + 14
+    return without_spares(holds_any_layers=False, pages_of=lambda _: pages, **settings)
+
+
+@pytest.mark.parametrize("away_s", [15, 55])
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_a_stream_that_a_shrunken_ring_cannot_hold_waits_for_its_machine_as_long_as_any(fault, away_s):
+    sim = with_little_to_spare()
+    stream, name = sim.submit_job(job(sim.rng, "a", 250, 20), retries=False), sim.stage(2)
+    sim.run_until(lambda: stream.tokens)
+
+    if fault == "crash":
+        sim.crash(name, power_loss=True)
+        sim.clock.after(away_s, partial(sim.restart, name))
+    else:
+        sim.node(name).process.pause()
+        sim.clock.after(away_s, sim.node(name).process.resume)
+    sim.run_until(lambda: len(ring(sim)) == 3, limit_s=15)
+
+    assert_exact(sim, [stream])
+
+
+def test_it_gets_an_error_if_the_machine_stays_away():
+    sim = with_little_to_spare(stall_s=30)
+    stream = sim.submit_job(job(sim.rng, "a", 250, 20), retries=False)
+    sim.run_until(lambda: stream.tokens)
+
+    sim.crash(sim.stage(2), power_loss=True)
+    sim.finish(limit_s=32)
+
+    assert [reason for _, reason in stream.failures] == [Reason.CACHE_TOO_SMALL]
+
+
+@pytest.mark.parametrize("off_s", [1, 100])
+def test_a_ring_that_has_wholly_restarted_waits_longer_for_its_last_machine_but_not_for_ever(off_s):
+    sim = without_spares()
+    whole = ring(sim)
+    for name, _ in whole:
+        sim.crash(name, power_loss=True)
+    sim.run_for(off_s)
+
+    for name, _ in whole[:3]:
+        sim.restart(name)
+    sim.run_for(45)
+    assert ring(sim) == whole
+
+    sim.run_until(lambda: len(ring(sim)) == 3 and sim.is_whole, limit_s=10)

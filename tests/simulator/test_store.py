@@ -161,6 +161,21 @@ def test_machines_that_come_back_one_by_one_get_their_own_layers(back_s):
     assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
 
 
+@pytest.mark.parametrize("kinds", ["attention", "hybrid"])
+def test_the_pages_of_one_split_are_not_read_under_another_and_outlast_it(kinds):
+    sim = after_a_turn(kinds)
+    sim.crash(name := sim.stage(2), power_loss=True)
+    sim.run_until(lambda: len(sim.plans[0].stages) == 3 and sim.is_whole)
+    next_turn(sim)
+    assert max(rows_computed(sim)) > len(PROMPT)
+
+    sim.restart(name)
+    sim.run_until(lambda: len(sim.plans[0].stages) == 4 and sim.is_whole)
+
+    next_turn(sim)
+    assert max(rows_computed(sim)) < 2 * PAGE_SLOTS
+
+
 @pytest.mark.parametrize("off_s", [0.1, 17])  # The dead machines' leases still stand, or have lapsed.
 @pytest.mark.parametrize("second_gateway_s", [2.5, 5.4])
 @pytest.mark.parametrize(

@@ -478,7 +478,9 @@ class Placer:
         fits_nowhere = self._fits_nowhere(record)
         if self._has_found_no_ring(record, now_s):
             return Reason.UNAVAILABLE
-        if not self._deadlines.has_stalled(record, now_s, fits_nowhere=fits_nowhere):
+        # Had a short ring not been split again, the stream would have waited for its machine as long as any.
+        is_in_vain = fits_nowhere and not any(ring.plan.former for ring in self._rings.values())
+        if not self._deadlines.has_stalled(record, now_s, fits_nowhere=is_in_vain):
             if not self._deadlines.has_outwaited(record, now_s, reading_s):
                 return None
             has_begun = record.last is not None or bool(record.tokens)

@@ -101,6 +101,11 @@ class Timing:
         return max(self.start_limit_s, LiveOptions.max_queue_s)
 
     @property
+    def boot_s(self) -> float:
+        """How long a ring that has wholly restarted waits for its last machines. Open streams outlast it."""
+        return min(self.stall_s, self.drain_s) - self.distrust_s
+
+    @property
     def twin_grace_s(self) -> float:
         """How long a suspicion must stand where a twin has the streams. The repair precedes giving up."""
         return self.confirm_s - self.retry_s

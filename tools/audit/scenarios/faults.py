@@ -93,7 +93,10 @@ async def no_spare(run: Run) -> None:
             node = await up.stage(stage)
             async with run.fault(up, None, f"{how} stage {stage} for 22 s", [node], may_stall=True):
                 harm = asyncio.create_task(up.harm(how, node, stall_s + 7))
-                await asyncio.sleep(stall_s + 4)
+                await asyncio.sleep(7)
+                run.saw("P32", "/health with a stage down", (await up.call("/health"))[0], 503)
+                run.saw("P32", "/status says why", bool((await up.status()).get("problem")))
+                await asyncio.sleep(12)
                 run.saw("P46", "/health once the others share its layers", (await up.call("/health"))[0], 200)
                 await harm
         nodes = await up.nodes(role="stage")

@@ -150,7 +150,7 @@ def _is_due(decision: Decision, plan: Plan, spec: StageSpec, heir: Member) -> bo
         if own.can_stay and might_fail_a_stream(decision, plan, pages, liveness.draining_for_s(spec.worker)):
             return is_down
         return is_synced or is_down or liveness.draining_for_s(spec.worker) >= timing.drain_s
-    if _is_room_wanted(decision) and _limits_context(decision, plan, spec):
+    if is_room_wanted(decision) and _limits_context(decision, plan, spec):
         return True
     # Otherwise only an idle ring uses a larger worker's memory, as its other stages may have to load again.
     # And while false alarms go on at home, the next might undo a move that the ring's streams had paid for.
@@ -249,7 +249,7 @@ def might_fail_a_stream(decision: Decision, plan: Plan, pages: int, announced_fo
     return pages < min(plan.capacity_pages, longest_slots / PAGE_SLOTS)
 
 
-def _is_room_wanted(decision: Decision) -> bool:
+def is_room_wanted(decision: Decision) -> bool:
     """Whether a stream will fail unless some ring's KV cache grows."""
     return any(gateway.lacks_room for gateway in decision.view.gateways)
 
@@ -274,7 +274,7 @@ def _is_worth_a_pause(decision: Decision, plan: Plan, larger: Plan) -> bool:
     """Requests queue for a cache that is far too small, so its ring might never be idle."""
     is_far_too_small = 2 * plan.capacity_pages <= min(larger.capacity_pages, _whole_context_pages(decision))
     has_waited = decision.liveness.age_s(plan) >= decision.settings.timing.drain_s
-    return _is_room_wanted(decision) or (is_far_too_small and has_waited)
+    return is_room_wanted(decision) or (is_far_too_small and has_waited)
 
 
 def is_settled(decision: Decision, spare: Member) -> bool:

@@ -1,5 +1,6 @@
 """The planner's main loop, in order of urgency: repairs, handovers, new splits, new rings and their twins."""
 
+import math
 from collections.abc import Callable, Container
 from functools import partial
 
@@ -12,7 +13,15 @@ from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over, lacks_a_worker
 from relay.control.planner.liveness import Liveness
-from relay.control.planner.repair import is_broken, is_restarting, merge, patience_s, repair, reshape
+from relay.control.planner.repair import (
+    is_booting,
+    is_broken,
+    is_restarting,
+    merge,
+    patience_s,
+    repair,
+    reshape,
+)
 from relay.control.planner.resizing import Resizer
 from relay.control.planner.rest import Rest
 from relay.control.planner.settings import Settings
@@ -33,8 +42,9 @@ class Planner:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         self._audit, self._liveness = PlanAudit(settings.layers), Liveness(settings.timing)
-        self._beyond_repair = Stopwatch[int]()  # This and the next three are keyed by generation.
+        self._beyond_repair = Stopwatch[int]()  # This and the next four are keyed by generation.
         self._restarting = Stopwatch[int]()
+        self._booting = Stopwatch[int]()
         self._draining = Stopwatch[int]()
         self._lacking = Stopwatch[int]()
         self._absences, self._resizer = Absences(settings.timing), Resizer()
@@ -105,15 +115,19 @@ class Planner:
             if plan.generation in overdue or plan.may_part or _lost_city(decision, plan)
         )
         merge(decision, [plan.ring for plan in due])
-        lost = [(plan, _lost_machines(decision, plan)) for plan in broken]
-        self._absences.on_awaited({name for _, names in lost for name in names}, now_s)
-        hopeless = (
-            plan.ring
-            for plan, names in lost
-            if self._beyond_repair.seconds[plan.generation] >= patience_s(decision, plan)
-            or all(name in removed or self._absences.is_overdue(name) for name in names)
+        self._booting.observe(
+            (plan.generation for plan in broken if is_booting(decision, plan, removed)), now_s
         )
-        reshape(decision, list(hopeless))
+        self._absences.on_awaited({name for plan in broken for name in _lost_machines(decision, plan)}, now_s)
+        reshape(decision, [plan.ring for plan in broken if self._has_waited_enough(decision, plan, removed)])
+
+    def _has_waited_enough(self, decision: Decision, plan: Plan, removed: Container[str]) -> bool:
+        """Machines boot at their own pace, and a new split could use none of the pages on their disks."""
+        if self._booting.seconds.get(plan.generation, math.inf) < self.settings.timing.boot_s:
+            return False
+        lost = _lost_machines(decision, plan)
+        is_overdue = all(name in removed or self._absences.is_overdue(name) for name in lost)
+        return is_overdue or self._beyond_repair.seconds[plan.generation] >= patience_s(decision, plan)
 
     def _drain(self, decision: Decision, now_s: float) -> None:
         wanted = set(self._wanted(decision))

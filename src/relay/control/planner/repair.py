@@ -1,6 +1,6 @@
 """Replaces the lost workers of a ring. The layers are split again only if nothing else will make it whole."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -77,6 +77,13 @@ def patience_s(decision: Decision, plan: Plan) -> float:
     if is_another_serving or left_s < -timing.confirm_s:
         return timing.distrust_s
     return min(max(left_s, timing.confirm_s), timing.distrust_s)
+
+
+def is_booting(decision: Decision, plan: Plan, removed: Container[str]) -> bool:
+    """Whether all its machines have stopped, as in a power cut, and only some are back so far."""
+    workers = [spec.worker for spec in plan.stages if spec.worker.name not in removed]
+    are_back = [each.name in decision.view.members and not decision.liveness.member(each) for each in workers]
+    return any(are_back) and not all(are_back) and not _heard(decision, plan.ring)
 
 
 def reshape(decision: Decision, beyond_repair: Sequence[int]) -> None:

@@ -13,7 +13,7 @@ from relay.cluster.plan import Member, Plan, Split, StageSpec, View
 from relay.control.planner.absences import Absences
 from relay.control.planner.decision import Decision
 from relay.control.planner.forming import in_this_order, most_that_fit, split_again
-from relay.control.planner.handover import lacks_a_worker, might_fail_a_stream
+from relay.control.planner.handover import is_room_wanted, lacks_a_worker, might_fail_a_stream
 from relay.control.planner.ordering import Detours
 from relay.control.planner.settings import Settings
 from relay.control.stopwatch import Stopwatch
@@ -39,10 +39,11 @@ class Resizer:
 
     def _is_due(self, decision: Decision, plan: Plan, split: Split, absences: Absences) -> bool:
         named_s, own = self._named.seconds.get(split, 0), {spec.worker for spec in plan.stages}
+        is_urgent = is_room_wanted(decision) and split.capacity_pages > plan.capacity_pages
         return (
             decision.liveness.seen.is_answering(plan)
             and all(_has_its_layers(decision, spec) for spec in split.stages)
-            and all(spec.worker in own or absences.is_steady(spec.worker) for spec in split.stages)
+            and (is_urgent or all(s.worker in own or absences.is_steady(s.worker) for s in split.stages))
             and not might_fail_a_stream(decision, plan, split.capacity_pages, named_s)
         )
 
@@ -78,7 +79,9 @@ def _better_split(decision: Decision, plan: Plan, absences: Absences, detours: D
 def _newcomers(decision: Decision, plan: Plan, absences: Absences) -> Iterator[list[Member]]:
     """One that has failed to load keeps trying if it is the only hope, but no other waits for it."""
     promised = decision.promised(but_for=plan.ring) | {spec.successor for spec in plan.stages}
-    free = [x for x in decision.spares() if x.peer not in promised and absences.is_nearly_steady(x.peer)]
+    free = [each for each in decision.spares() if each.peer not in promised]
+    if not is_room_wanted(decision):
+        free = [each for each in free if absences.is_nearly_steady(each.peer)]
     yield [each for each in free if each.failed_layer is None]
     yield free
 
