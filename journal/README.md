@@ -11,6 +11,7 @@ architecture](../docs/architecture.md) is the best introduction.
 [The new accounts](audits/usage-0.7.md) had a check of their own, and so had [the upgrade to 0.7](audits/upgrade-0.7.md) and [the accept queue and lost holders](audits/ports-and-holders-0.7.md). So had [workers with no lease](audits/control-plane-0.7.md). The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
 [Forwarding, NAT and thin links](audits/paths-0.7.md) were tried on real packets.
 [The new accounts](audits/usage-0.7.md) had a check of their own, and so had [the upgrade to 0.7](audits/upgrade-0.7.md) and [the accept queue and lost holders](audits/ports-and-holders-0.7.md). So had [shedding, rate limiters and the accounts process](audits/fronts-and-accounts-0.7.md). The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
+[The new accounts](audits/usage-0.7.md) had a check of their own, and so had [the upgrade to 0.7](audits/upgrade-0.7.md) and [the accept queue and lost holders](audits/ports-and-holders-0.7.md). So had [rings that shrink and grow](audits/fitting-rings-0.7.md). The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
 Earlier ones were [at `4da9a81c`](audits/4da9a81c.md), [at `9ab60eb1`](audits/9ab60eb1.md), [at `9e3fc46`](audits/9e3fc46.md), [at `c3ef762`](audits/c3ef762.md), and [at `e9e6d20` and `df8540b`](audits/df8540b.md).
 
 ## Read these five first

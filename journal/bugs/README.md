@@ -573,6 +573,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T1742](t1742-a-dead-worker-is-listed-again.md) | A coordinator that wakes from a pause registers a dead worker again | **open** |  |
 | [T1724](t1724-every-way-is-thin.md) | Where every way to a city is thin, links keep moving, and datagrams are slower than TCP | **open** |  |
 | [T1781](t1781-a-restarted-ring-came-back-short-and-cold.md) | After a power cut, a ring came back on its first machines alone, and cold | mended |  |
+| [T1782](t1782-a-returning-machine-loaded-the-wrong-layers.md) | A machine that returned to a shrunken ring first fetched layers that it would not run | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

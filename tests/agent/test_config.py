@@ -60,17 +60,19 @@ def test_a_limit_changes_under_load_with_no_restart(pair):
 
 
 def test_a_stream_is_held_to_the_new_limit(pair):
-    """It is longer than the client would wait, until it is changed."""
+    """It is longer than the client would wait, until it is changed. Either stage could serve alone."""
     pair.change("stall-s=1e6")
-    stage = pair.second.child("worker")
+    stages = [each.child("worker") for each in (pair.first, pair.second)]
     with connect(pair.first.url) as http:
         reading = Reading(http, max_tokens=4000).until(1)
-        stage.suspend()
+        for stage in stages:
+            stage.suspend()
         pair.change("stall-s=1")
         try:
             assert reading.until().error["code"] == "stalled"
         finally:
-            stage.resume()
+            for stage in stages:
+                stage.resume()
             pair.change("stall-s=")
     assert reading.tokens == reference(len(reading.tokens))
 

@@ -92,6 +92,19 @@ def test_a_machine_that_has_restarted_loads_the_layers_that_it_had(is_anothers_s
     assert assignments.shard_to_hold(None).layers == range(2, 4)
 
 
+def test_a_machine_that_returns_to_a_shrunken_ring_loads_none_of_its_longer_stages():
+    me, other = (
+        Member(Peer("b", 3, "here", "b"), "worker", 0, "", memory_bytes=10**6),
+        Peer("a", 1, "here", "a"),
+    )
+    stages, former = (StageSpec(other, 0, 4, Cost(0, 0)),), (other, Peer("b", 2, "here", "b"))
+    assignments = Assignments(me, lambda _: Footprint(layer_bytes=(100,) * 4, stage_slot_bytes=1), Timing())
+
+    assignments.learn(Plan(0, 1, 1, stages, capacity_pages=100, former=former), now_s=0)
+
+    assert assignments.shard_to_hold(None) is None
+
+
 @pytest.mark.long
 def test_a_mended_ring_runs_no_more_sequences_than_its_smallest_stage_has_states_for(tmp_path):
     wide = {"linear_key_head_dim": 64, "linear_value_head_dim": 64}

@@ -86,6 +86,8 @@ class Assignments:
         expected = vacated or self._find(lambda spec: spec.successor) or self._find(lambda spec: spec.spare)
         if expected and (shard := self._affordable(expected)):
             return shard
+        if any(peer.name == self._me.name for plan in self._plans.values() for peer in plan.former):
+            return held  # Its ring will grow back, which a load of other layers would hold up.
         stages = (
             Assignment(plan, stage) for plan in self._plans.values() for stage in range(len(plan.stages))
         )
