@@ -20,14 +20,20 @@ LARGE, SMALL = 600, 520  # Pages.
 SMALL_SPARES = dict.fromkeys(("sydney-2", "melbourne-3", "perth-4", "brisbane-5"), SMALL)
 
 
-def cluster(pages: dict[str, int], **settings) -> Simulation:
-    """Workers that are not named are large."""
-    return Simulation(
+def cluster(pages: dict[str, int], spares: int = 1, **settings) -> Simulation:
+    """Workers that are not named are large. The spares come last, since a ring takes whoever is first."""
+    sim = Simulation(
+        spares=0,
         pages_of=lambda name: pages.get(name, LARGE),
         checkpoint=tiny_checkpoint(context=2 * LARGE * PAGE_SLOTS),
         poison=False,
         **settings,
     )
+    for number, site in enumerate(sim.profile.sites * spares, len(sim.workers)):
+        sim.start_worker(f"{site}-{number}", site)
+    sim.run_until(lambda: sim.workers.keys() <= sim.etcd.view.members.keys())
+    sim.run_for(1)
+    return sim
 
 
 def longest(sim: Simulation, prompt_tokens: int) -> Stream:
