@@ -13,6 +13,8 @@ By someone who wrote none of the code, on four overloaded cores of a Xeon (Ice L
 | A restarted ring comes back warm | Simulated, with machines 30 s apart | Broken (T1781) |
 | One split's pages are never read under another, and are found again later | Simulated, with attention and recurrent layers | Kept |
 
+After the fixes, the audit's `no-spare` ran once under load. Every fact that it checks as it runs was as promised, but it was stopped before its outputs and bills were judged.
+
 Not tried: two models that share a spare, which was only read; a full disk beyond its own test; reordering; and the gap under 300 streams.
 
 **The wait of 3 to 10 s** is shortened only where the stages hold seconds of work. By reading, the cost is what [the entry](../fitting-rings.md) admits: at such a load, a pause or a restart of 4 to 10 s costs two splits.
