@@ -21,6 +21,8 @@ Each figure is one run, on four cores of a Xeon Ice Lake that were over 90% busy
 | There, the only gateway loses power for 10 s | Its clients are cut off, and it serves again after 27 s | |
 | A hop is cut under `--tcp-only`, twice | 7.1 s, 7.2 s: such a link is opened again, as the manual says | 0.59, 0.45 |
 
+- After the fixes, the scripts that had shown a cut link, a cut unused link, one thin link, a new address and a fast clock were all right.
+- Eight streams on two cores made 186, 161 and 129 tokens a second with 1% loss, and 117, 163 and 130 in turn without. So no cost showed, in much noise.
 - A forwarder reads and alters nothing, and a removed node is refused behind one that has not heard of its removal (`tests/transport/test_paths.py`).
 - No removed identity was found to get in. An expired one does where its peer's gateway has a date before the expiry. That gives it nothing new: any key that has not been removed can renew.
 - The simulator's seeds 20,000,000 to 20,000,023 pass. Two that have only workers that dial take about 50 s of a core each, which would explain a batch that timed out.
@@ -29,7 +31,7 @@ A rig that rewrites ports on the sender's own tun device lost up to a quarter of
 
 ## Not checked
 
-Bills; a paused forwarder that is not also the only gateway; a cut of many real minutes; a gateway's own wrong date; more than six forwarders.
+Bills; a paused forwarder that is not also the only gateway; a cut of many real minutes; a gateway's own wrong date; the status's notice of a clock; more than six forwarders.
 
 ## The changed fault test
 
