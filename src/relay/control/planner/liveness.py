@@ -137,7 +137,8 @@ class Liveness:
         """Why an assigned worker should lose its stage, if it should."""
         if not self.member(peer):
             return "gone"
-        if peer in self._blamed or self.fell_with_its_site(peer):
+        # A straggler on a slow path is unheard for moments. As "silent", it would soon get its stage back.
+        if peer in self._blamed or (self.fell_with_its_site(peer) and not self.is_straggler(peer)):
             return "silent"
         if self.is_draining(peer):
             return "drained"
