@@ -75,6 +75,8 @@ def _regroup(decision: Decision, plan: Plan, twin: Plan) -> bool:
     takes its twin's workers for its displaced stages, and the twin is formed afresh. They have those stages'
     pages, so the streams pause only for as long as it takes to place them again.
     """
+    if len(plan.stages) != len(twin.stages):  # One has been split again in this decision.
+        return False
     specs, liveness = (*plan.stages, *twin.stages), decision.liveness
     pairs = enumerate(zip(plan.stages, twin.stages, strict=True))
     wanted = {stage: other.worker for stage, (spec, other) in pairs if spec.worker.site != spec.home}
