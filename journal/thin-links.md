@@ -27,8 +27,8 @@ which called for parity, which added to the loss. The window also never fell und
 - **Heavy loss with no queue.** With a buffer of one packet, 85% was lost and no delay showed. Loss over a half now counts too.
 - **Priced parity lost.** We first gave a block parity until the next packet cost more time than it saved. That did well in virtual time, and failed on real packets: 1 to 5 tokens a second.
   The line also carries the heartbeats of three idle links. Each had learnt from the first flood that packets are lost in long runs, and sent nine parity packets with every heartbeat.
-  Now a full trickle gets none and forgets what it learnt, and a round that loses over a quarter teaches nothing.
-- **Acks** tell only of the gaps since the eighth ack before. Ranges were not needed. This was not measured by itself.
+  Now a full trickle gets none and forgets what it learnt, and a light link learns nothing from a round that loses over a quarter.
+- **Acks** tell only of the gaps of the last two to four seconds, so ranges were not needed. Telling each gap in only eight acks hid some loss on a busy link of 32 Mbit/s.
 
 The row that stays at 0.54 has its eight streams in step, so the line idles for the rest of each trip.
 

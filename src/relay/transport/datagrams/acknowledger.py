@@ -1,7 +1,6 @@
 """When a receiver sends acks. Each wakes both processes, so they are rare unless a repair is needed."""
 
 import math
-from collections import deque
 
 from relay.transport.datagrams.encryption import WINDOW_PACKETS, Opener
 from relay.transport.datagrams.formats import Ack
@@ -10,7 +9,7 @@ from relay.transport.datagrams.receiver import Receiver
 _PAUSE_S = 0.025
 _URGENT_PAUSE_S = 0.003
 _MAX_UNACKED_PACKETS = 160
-_REPEATS, _LEAST_GAP_BITS = 8, 64  # Acks are lost too, so so many tell of each gap, and of so many packets.
+_GAPS_TOLD_S = 2.0  # Acks are lost too, so each gap is told for at least this long.
 
 
 class Acknowledger:
@@ -18,7 +17,8 @@ class Acknowledger:
         self._opener, self._receiver = opener, receiver
         self._newest = self._unacked = self._probe_bytes = self._received_bytes = 0
         self._arrived_s, self._acked_s = 0.0, -math.inf
-        self._told: deque[int] = deque([0], _REPEATS)  # The newest packet of each of the last acks.
+        self._first_told = self._next_first_told = 0  # Gaps are told from this packet on.
+        self._moves_on_s = -math.inf
 
     @property
     def wake_s(self) -> float:
@@ -40,8 +40,10 @@ class Acknowledger:
 
     def make(self, now_s: float) -> Ack:
         gaps = self._opener.gaps >> (self._opener.next_number - 1 - self._newest)
-        gaps &= (1 << min(self._newest - self._told[0] + _LEAST_GAP_BITS, WINDOW_PACKETS)) - 1
-        self._told.append(self._newest)
+        if now_s >= self._moves_on_s:
+            self._first_told, self._next_first_told = self._next_first_told, self._newest
+            self._moves_on_s = now_s + _GAPS_TOLD_S
+        gaps &= (1 << min(self._newest + 1 - self._first_told, WINDOW_PACKETS)) - 1
         ack = Ack(
             self._newest,
             self._arrived_s,

@@ -34,6 +34,7 @@ _BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.5
 _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES, _UNSURE_GROWTH = 1000, 0.1
 _MAX_RANDOM_LOSS, _POLICED_LOSS = 0.25, 0.5  # A path with no buffer shows that it is full only by loss.
+_LIGHT_BYTES = 16 << 10  # In flight.
 _FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
 # Without a queue of ours, loss counts as congestion only this far above the usual. That catches policers and
 # very short buffers.
@@ -174,9 +175,9 @@ class Congestion:
         was_limited = ended.peak_bytes >= 0.9 * self.window_bytes or (has_queue and self.bottleneck.is_known)
         excused = 0 if self.trickle.overflows else self._excused_losses(ended.packets, is_our_queue)
         is_congested = sum(ended.lost_runs) > excused
-        is_ours = (has_queue or is_congested) and (was_limited or is_our_queue)
-        is_a_flood = is_congested and ended.lost_share > _MAX_RANDOM_LOSS  # Whoever sent it.
-        ended.overflowed = bool(ended.lost_runs) and (is_ours or is_a_flood)
+        ended.overflowed = (has_queue or is_congested) and (was_limited or is_our_queue)
+        if ended.peak_bytes < _LIGHT_BYTES:  # It sends too little to fill a path, but others may.
+            ended.overflowed = is_congested and (ended.overflowed or ended.lost_share > _MAX_RANDOM_LOSS)
         if ended.lost_share < self._random_loss or not (is_congested or is_our_queue or was_limited):
             self._random_loss += (ended.lost_share - self._random_loss) / 16
         if is_congested:
