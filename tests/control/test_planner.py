@@ -481,6 +481,22 @@ def test_a_version_that_a_lying_stage_brought_about_is_believed_by_a_later_gatew
     assert [each.version for each in later.decide()] == [2**50 + 2]
 
 
+def test_while_many_rings_are_silent_only_what_cannot_wait_is_changed():
+    cluster = Cluster(each_city=10, rings=8)
+    cluster.see(answering=range(4), stragglers=["mel0"])
+    assert cluster.decide(after_s=5) == cluster.decide(after_s=5) == []
+
+    lost = cluster.workers(7)[2]
+    cluster.accuse(2, ring=7)
+    assert [plan.ring for plan in cluster.decide(after_s=1)] == [7]
+    assert lost not in cluster.workers(7)
+
+    cluster.see(answering=range(8), stragglers=["mel0"])
+    cluster.decide(after_s=3)
+    assert "mel0" not in cluster.workers()
+    assert any(spec.spare for spec in cluster.plans[0].stages)
+
+
 def test_no_new_spare_is_named_until_many_workers_have_stopped_joining():
     cluster = Cluster(each_city=10)
     assert not any(spec.spare for spec in cluster.plans[0].stages)

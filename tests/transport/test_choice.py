@@ -69,6 +69,16 @@ def test_a_paused_peer_moves_nothing() -> None:
     assert sender.ways == []
 
 
+def test_a_link_whose_peer_is_slow_by_every_way_is_seldom_probed_but_still_leaves_a_cut() -> None:
+    (sender := Sender(near=0.6)).run(40, 0.5)
+    assert sender.ways == []
+    assert sender.probes <= 12
+
+    sender.run(5, CUT)
+
+    assert sender.ways == ["near"]
+
+
 def test_a_trunk_straight_to_the_peer_is_preferred_to_a_forwarder() -> None:
     (sender := Sender(near=0.09, peer=0.1)).run(20, CUT)
 

@@ -188,6 +188,7 @@ def _spare_local_work() -> None:
     ]:
         patch.object(module, name, 1.0).start()
     patch.object(tls, "LOOK_EVERY_S", 10.0).start()
+    patch.object(os, "fsync", lambda _: None).start()  # One machine's would stop all in the process.
     patch.object(Witness, "_save", lambda _: None).start()
     patch.object(survey, "_round_trip_ms", no_distance).start()
 

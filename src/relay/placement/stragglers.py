@@ -9,6 +9,7 @@ slow path, which its neighbours report.
 
 from collections import defaultdict, deque
 from collections.abc import Sequence
+from operator import itemgetter
 
 from relay.cluster.plan import Plan
 from relay.placement.pings import LEAST_DETOUR_S
@@ -81,9 +82,7 @@ class Stragglers:
         margin_s = max(_NOISE_S, *(cost.of(TYPICAL_STEP_ROWS) for cost in self._costs))
         if worst_s <= margin_s:
             return None
-        others_s = (
-            each_s for past in self._lateness_s for other, each_s in enumerate(past) if other != stage
-        )
+        others_s = (max(map(itemgetter(at), self._lateness_s)) for at in range(len(late_s)) if at != stage)
         return stage if worst_s > SLOW_RATIO * max(others_s, default=0) + margin_s else None
 
     def _is_slow(self, stage: int, twin: "Stragglers | None") -> bool:

@@ -88,13 +88,14 @@ class Assignments:
             return shard
         if any(peer.name == self._me.name for plan in self._plans.values() for peer in plan.former):
             return held  # Its ring will grow back, which a load of other layers would hold up.
-        stages = (
-            Assignment(plan, stage) for plan in self._plans.values() for stage in range(len(plan.stages))
-        )
-        able = [(each.spec.home, shard) for each in stages if (shard := self._affordable(each))]
-        local = [(home, shard) for home, shard in able if home == self._me.site]
-        shards = sorted({shard for _, shard in local or able}, key=lambda shard: shard.layers.start)
-        if not shards or (held and any(map(held.serves, shards))):
+        stages = [Assignment(plan, at) for plan in self._plans.values() for at in range(len(plan.stages))]
+        local = [each for each in stages if each.spec.home == self._me.site]
+        candidates, able = local if any(map(self._affordable, local)) else stages, set[Shard]()
+        for shard in filter(None, map(self._affordable, candidates)):
+            if held and held.serves(shard):
+                return held
+            able.add(shard)
+        if not (shards := sorted(able, key=lambda shard: shard.layers.start)):
             return held
         earlier_spares = sum(peer.name < self._me.name for peer in self._spares(self._me.site))
         return shards[earlier_spares % len(shards)]

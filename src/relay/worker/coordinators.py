@@ -49,6 +49,7 @@ class _Channel:
     is_told: bool = False
     is_in_touch: bool = False
     plans: dict[int, Plan] = field(default_factory=dict)
+    version: int = 0  # The highest of `plans`.
     workers: dict[str, Peer] = field(default_factory=dict)
 
 
@@ -163,6 +164,7 @@ class Coordinators:
             channel.plans, channel.workers = {}, {}
         channel.is_told, channel.is_in_touch = True, message.is_in_touch
         channel.plans = channel.plans | {plan.ring: plan for plan in message.plans}
+        channel.version = View({}, channel.plans).written_version
         for peer in message.went:
             channel.workers.pop(peer.name, None)
         channel.workers |= {peer.name: peer for peer in message.came}
@@ -177,7 +179,7 @@ class Coordinators:
         since_s = self.host.now_s() - QUIET_S
         best = max(
             (each for each in self._channels.values() if each.is_told),
-            key=lambda each: (each.heard_s > since_s, each.is_in_touch, View({}, each.plans).written_version),
+            key=lambda each: (each.heard_s > since_s, each.is_in_touch, each.version),
         )
         if (workers := list(best.workers.values())) != self.workers:
             self.workers = workers

@@ -65,10 +65,17 @@ class Dispatcher:
         self._etcd_version = 0  # The highest that etcd itself has shown us...
         self._peer_version, self._peer_version_s = 0, 0.0  # ...and the highest from a peer, with when.
         self._given: list[Plan] = []  # The plans in which etcd now gives us a stage.
+        self._sound: dict[int, Plan] = {}  # Those of the last view, so that each is checked once.
         self._view_version = 0  # The highest that it holds now.
 
     def on_view(self, view: View) -> None:
-        plans = [plan for plan in view.plans.values() if not _flaw(plan, self._me, self._config)]
+        sound = (
+            plan
+            for plan in view.plans.values()
+            if plan is self._sound.get(plan.ring) or not _flaw(plan, self._me, self._config)
+        )
+        self._sound = {plan.ring: plan for plan in sound}
+        plans = list(self._sound.values())
         self._view_version = max((plan.version for plan in plans), default=0)
         self._etcd_version = max(self._etcd_version, self._view_version)
         self._given = [plan for plan in plans if any(spec.worker == self._me.peer for spec in plan.stages)]

@@ -19,6 +19,7 @@ from relay.placement.timing import Timing
 
 FEW_MEMBERS = 32  # Among so few, naming the spares again at each arrival costs little.
 JOINING_PAUSE_S = 2.0
+TROUBLED_SHARE = 0.25  # Of a cell's rings. When more are silent at once, the cause is likely to be shared.
 
 
 class Outage:
@@ -78,7 +79,7 @@ class Liveness:
         self._now_s = 0.0
         self._outage, self.hindsight = Outage(timing), Hindsight(timing)
         self._arrived_s: dict[Peer, float] = {}
-        self._most_members, self._grew_s = FEW_MEMBERS, -math.inf
+        self._most_members, self._unsettled_s = FEW_MEMBERS, -math.inf
         self._absent = Stopwatch[Peer]()
         self._draining = Stopwatch[Peer]()
         self._generations = Stopwatch[int]()
@@ -97,8 +98,8 @@ class Liveness:
         self._note_deaths(view, now_s)
         self.hindsight.observe(view, seen, now_s)
         self._view, self.seen, self._now_s = view, seen, now_s
-        if len(view.members) > self._most_members:
-            self._most_members, self._grew_s = len(view.members), now_s
+        if len(view.members) > self._most_members or _is_troubled(view, seen):
+            self._most_members, self._unsettled_s = max(len(view.members), self._most_members), now_s
         self._arrived_s = {m.peer: self._arrived_s.get(m.peer, now_s) for m in view.members.values()}
         workers = (member.peer for member in view.members.values() if member.role == "worker")
         self._live_sites = {peer.site for peer in workers if peer not in seen.unheard_s}
@@ -119,7 +120,7 @@ class Liveness:
             for stage in range(len(plan.stages))
             if (peer := self._culprit(plan, stage))
         }
-        self._stragglers = set() if excused else set(self.hindsight.stragglers())
+        self._stragglers = set() if excused or self.is_unsettled else set(self.hindsight.stragglers())
         self._remember(now_s)
 
     def member(self, peer: Peer) -> Member | None:
@@ -208,9 +209,12 @@ class Liveness:
         return is_unheard, may_never_load, blamed_s, self.live_culprits(peer.site) > 1 and not is_forgiven
 
     @property
-    def is_growing(self) -> bool:
-        """Whether workers are still joining. A worker that keeps restarting is no growth."""
-        return self._now_s - self._grew_s < JOINING_PAUSE_S
+    def is_unsettled(self) -> bool:
+        """Whether a large cell is growing, or many of its rings are silent. A restart is no growth.
+
+        Every change of plan is work for every node. So those that can wait do, or they feed an overload.
+        """
+        return self._now_s - self._unsettled_s < JOINING_PAUSE_S
 
     def present_for_s(self, peer: Peer) -> float:
         return self._now_s - self._arrived_s[peer]
@@ -299,3 +303,9 @@ class Liveness:
         self._cut_off_sites &= {peer.site for peer in self._history if self._was_lately_blamed(peer)}
         blamed = Counter(peer.site for peer in self._blamed)
         self._cut_off_sites |= {site for site, count in blamed.items() if count > 1}
+
+
+def _is_troubled(view: View, seen: Observation) -> bool:
+    rings = [plan for plan in view.plans.values() if plan.stages]
+    silent = sum(not seen.is_answering(plan) for plan in rings)
+    return len(view.members) > FEW_MEMBERS and silent > max(TROUBLED_SHARE * len(rings), 2)

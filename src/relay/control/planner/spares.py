@@ -17,8 +17,8 @@ def introduce_spares(decision: Decision) -> None:
     """That changes no generation.
 
     A stage keeps its spare for as long as it can. Stages with the same layers share one if they must, and
-    each gets its own as soon as there are enough. While workers are joining none gets a new one, since that
-    would only be taken for the next ring, and every plan be written again.
+    each gets its own as soon as there are enough. While the cell is unsettled none gets a new one, since that
+    would only be taken for the next ring or repair, and every plan be written again.
     """
     plans = [decision.plans[ring] for ring in decision.rings]
     stages = [(plan, spec) for plan in plans for spec in plan.stages if spec.twin is None]
@@ -27,7 +27,7 @@ def introduce_spares(decision: Decision) -> None:
     by_site: dict[str, list[Member]] = defaultdict(list)
     for member in decision.unassigned():
         by_site[member.peer.site] += [] if member.peer in successors else [member]
-    choices = (False,) if decision.liveness.is_growing else (False, True)
+    choices = (False,) if decision.liveness.is_unsettled else (False, True)
     chosen: dict[Peer, Peer] = {}
     covered: dict[Peer, list[range]] = defaultdict(list)
     for most, may_change in product(range(1, MAX_COVERED + 1), choices):

@@ -16,6 +16,8 @@ OWN: Way = ""  # The link's own sockets.
 ROUND_S = 1.0  # A later echo counts for nothing.
 STEADY_ROUNDS = 3  # A link that is getting through moves only if this many agree.
 LATE_BY_S, ALWAYS_LATE_S = 0.15, 0.3
+# When this many rounds running find no quick way, one end is busy, and probes only add to its work.
+BUSY_ROUNDS, BUSY_REST_S = 2, 3.0
 # Once a direct way has failed, another is taken by choice only if it has been sound for this long. That
 # doubles each time the direct way soon fails again.
 FIRST_HOLD_S, LONGEST_HOLD_S, RELAPSE_S = 10.0, 320.0, 60.0
@@ -59,6 +61,7 @@ class Chooser:
         self._sound_since_s: dict[Way, float] = {}
         self._hold_s, self._returned_s = 0.0, -math.inf
         self._favourite, self._favoured_rounds = way, 0
+        self._busy_rounds, self._ended_s = 0, -math.inf
 
     def wake_s(self, backlog: Backlog) -> float:
         if now := self._round:
@@ -68,7 +71,8 @@ class Chooser:
             return now.began_s + min(_far_slower_s(usual_s), ROUND_S)
         if self.way != self._direct[0]:
             return -math.inf
-        return backlog.oldest_s + min(backlog.round_trip_s + LATE_BY_S, ALWAYS_LATE_S)
+        late_s = backlog.oldest_s + min(backlog.round_trip_s + LATE_BY_S, ALWAYS_LATE_S)
+        return max(late_s, self._ended_s + BUSY_REST_S) if self._busy_rounds >= BUSY_ROUNDS else late_s
 
     def poll(self, backlog: Backlog, now_s: float) -> Action | None:
         """Call at `wake_s`."""
@@ -106,6 +110,9 @@ class Chooser:
         best = self._best(ended, now_s) if ended.echoes_s else self.way
         self._favoured_rounds = self._favoured_rounds + 1 if best == self._favourite else 1
         self._favourite = best
+        is_busy = best == self.way and min(ended.echoes_s.values(), default=math.inf) > ALWAYS_LATE_S
+        earlier = self._busy_rounds if ended.began_s - self._ended_s < 2 * BUSY_REST_S else 0
+        self._busy_rounds, self._ended_s = earlier + 1 if is_busy else 0, now_s
         is_due = best != self.way and self._favoured_rounds >= STEADY_ROUNDS
         return self._move(best, ended, now_s) if is_due else None
 

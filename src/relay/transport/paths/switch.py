@@ -36,6 +36,8 @@ from relay.transport.paths.trunks import TRUNK_MARK, Node, Trunks
 from relay.transport.tls import Credentials, holder_of
 
 HEAD_START_S = 0.6  # For a direct connection: longer than a round trip to anywhere.
+BUSY_S = 10.0  # For so long a slow end is taken to be busy. A call would cost it three more handshakes.
+LATE_TIMER_S = 0.1
 CALL_S = 3.0
 FIRST_RECALL_S, LONGEST_RECALL_S = 0.6, 2.0
 CALLS_PER_TRUNK = 64  # Being answered. A gateway that starts calls every worker, but each only once.
@@ -208,7 +210,7 @@ class PathDialer(Dialer):
         self._switch, self.name = switch, name
         self._recalls = Backoff(FIRST_RECALL_S, LONGEST_RECALL_S)
         self._timer: asyncio.TimerHandle | None = None
-        self._call_after(HEAD_START_S)
+        self._begin_waiting()
 
     @property
     def is_waiting(self) -> bool:
@@ -218,15 +220,26 @@ class PathDialer(Dialer):
         if connection.is_open:
             super()._opened(connection)
 
+    def _begin_waiting(self) -> None:
+        self._waiting_since_s, self._is_peer_slow = time.monotonic(), False
+        self._call_after(HEAD_START_S)
+
     def _call_after(self, wait_s: float, failures: int = 0) -> None:
         if self._timer:
             self._timer.cancel()
         if self.name:
-            self._timer = asyncio.get_running_loop().call_later(wait_s, self._call, self.name, failures)
+            due_s = time.monotonic() + wait_s
+            self._timer = asyncio.get_running_loop().call_later(
+                wait_s, self._call, self.name, failures, due_s
+            )
 
-    def _call(self, name: str, failures: int) -> None:
+    def _call(self, name: str, failures: int, due_s: float) -> None:
+        """An end that is only busy would be as slow by any way."""
         if self.is_waiting:
-            if not self.is_shaking_hands:  # A peer that is only busy would be as slow by any way.
+            self._is_peer_slow |= self.is_shaking_hands
+            now_s = time.monotonic()
+            is_either_slow = self._is_peer_slow or now_s - due_s > LATE_TIMER_S
+            if not (self.is_shaking_hands or (is_either_slow and now_s - self._waiting_since_s < BUSY_S)):
                 self._switch.call(self, name, failures)
             self._call_after(self._recalls.draw_s(), failures + 1)
 
@@ -245,5 +258,5 @@ class PathDialer(Dialer):
     def _ended(self, connection: Connection) -> None:
         if connection is self._connection:
             self._recalls.reset()
-            self._call_after(HEAD_START_S)
+            self._begin_waiting()
             super()._ended(connection)

@@ -32,6 +32,8 @@ LOOK_EVERY_S = 1.0
 FIRST_REST_S, LONGEST_REST_S = 1.0, 20.0
 UNUSED_S = 60.0  # A trunk that we dialled, and not to a forwarder, is then closed.
 VOUCHED_S = 2.0
+# While a pool of more nodes is growing, a node that has enough forwarders changes none for a newcomer.
+FEW_NODES, JOINING_PAUSE_S = 32, 3.0
 
 _HEAD = struct.Struct(
     "!?H"
@@ -86,6 +88,7 @@ class Trunks:
         self._dialling: dict[str, _Dialling] = defaultdict(_Dialling)
         self._forwarders: list[str] = []
         self._vouched_s: dict[str, float] = {}
+        self._grew_s = -math.inf
         self._timer: asyncio.TimerHandle | None = None
         self.port = 0  # At which this node listens...
         self._host = ""  # ...and where its newest trunk leaves from.
@@ -105,6 +108,8 @@ class Trunks:
         before = self._pools.pop(pool_id, None)
         if pool.nodes:
             self._pools[pool_id] = pool
+        if len(pool.nodes) > max(len(before.nodes) if before else 0, FEW_NODES):
+            self._grew_s = time.monotonic()
         self._list_nodes()
         if not before or before.nodes != pool.nodes:
             self._look()
@@ -249,7 +254,8 @@ class Trunks:
         likeliest = sorted(
             ready, key=lambda name: (not ready[name].attempt, name not in sure, ready[name].failures)
         )
-        for name in likeliest[: max(FORWARDERS - len(found), 1)]:
+        least = 0 if now_s - self._grew_s < JOINING_PAUSE_S else 1
+        for name in likeliest[: max(FORWARDERS - len(found), least)]:
             self._dial(name)
         return found
 
