@@ -10,6 +10,7 @@ from relay.accounts.queries import UsageQuery
 from relay.accounts.replicator import Replicator
 from relay.accounts.totals import Counts, Row
 from relay.accounts.usage_log import UsageLog
+from relay.cluster.joining.client import NoAnswerError
 from relay.gateway.errors import ApiError
 from tests.agent.usage_log_agents import DAY, Agents
 
@@ -79,6 +80,22 @@ def test_a_total_names_the_gateways_that_it_lacks(tmp_path):
         assert not whole.gaps and [each.may_lack for each in whole.usage] == [()]
         assert [(each.gateway, each.is_certain) for each in short.gaps] == [("c", False), ("b", True)]
         assert [each.may_lack for each in short.usage] == [("b", "c")]
+
+    asyncio.run(story())
+
+
+def test_a_total_waits_for_a_gateway_that_is_heard_but_busy(tmp_path):
+    async def story() -> None:
+        (agents := Agents(tmp_path, "abc")).serve("b", "saved")
+
+        def miss_two_calls(name: str, _path: str) -> None:
+            if name == "b" and agents.calls[name] <= 2:
+                raise NoAnswerError("timed out")
+
+        agents.before_call = miss_two_calls
+        report = await agents.of["a"].usage(UsageQuery())
+
+        assert (report.gaps, [each.requests for each in report.usage]) == ([], [1])
 
     asyncio.run(story())
 

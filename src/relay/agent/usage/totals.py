@@ -18,10 +18,12 @@ from relay.accounts.totals import IMPORTED_USAGE_LOG, Gap, Scope, Subtotal, Usag
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.usage_log_copies import UsageLogCopies, Versions
+from relay.cluster.joining.client import NoAnswerError
 from relay.gateway.errors import ApiError
 from relay.migrations.accounts.totals import ImportedUsage
 
 TRIES = 4  # A gateway may be lost, or drop a copy, between two of our calls.
+ASKS_OF_THE_BUSY = 3  # Of a gateway that misses a call, but whose agent is still heard.
 ON_ITS_WAY_S = 0.3  # What a coordinator cannot write, it gives to another gateway within this time.
 COPYING_S = 3.0
 
@@ -67,15 +69,25 @@ class UsageTotals:
         All are asked twice. A usage log that moves during the first round of calls is found in the second.
         """
         names = [self._others.own_name, *self._others.answering]
-        first, _ = await call_each(names, self._copies.usage_logs_at)
+        first, _ = await call_each(names, self._usage_logs_at)
         if short_of_disk(first):
             await asyncio.sleep(ON_ITS_WAY_S)
-        second, _ = await call_each(first, self._copies.usage_logs_at)
+        second, _ = await call_each(first, self._usage_logs_at)
         return {
             name: replace(second[name], versions=newest([first[name].versions, second[name].versions]))
             for name in names
             if name in second
         }
+
+    async def _usage_logs_at(self, name: str) -> UsageLogs:
+        """One that is adding up another's total may be late. Raises NoAnswerError."""
+        for _ in range(ASKS_OF_THE_BUSY - 1):
+            try:
+                return await self._copies.usage_logs_at(name)
+            except NoAnswerError:
+                if name not in self._others.answering:
+                    raise
+        return await self._copies.usage_logs_at(name)
 
     async def _collect(self, scope: Scope) -> tuple[list[Subtotal], list[Gap]]:
         failed: set[str] = set()
