@@ -202,6 +202,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Bills that are only added up](bills.md). Each request is billed by itself, and no day is closed. Old accounts keep their lines, since no conversion could be exact.
 - [Usage that is counted once](usage.md). Each core's life has its own book, and a request joins its sums only if no other can know of it.
 - [The link is the lease](link-is-the-lease.md). Workers register with their cell's coordinators, so no gateway works for another cell's workers.
+- [Forming fed its own overload](forming-under-load.md). Changes that can wait do, a busy link is seldom probed, and 168 rings form in about a minute.
 - [Accounts have a process of their own](accounts-process.md). The agent passes pages and totals on as bytes.
 - [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
