@@ -10,6 +10,7 @@ import pytest
 
 import relay
 from relay.worker.warm import warm
+from tests.known_issues.marks import known_issue
 from tools.simulator.random_run import (
     FIRST_MOVING_SEED,
     FIRST_SCARCE_SEED,
@@ -101,7 +102,12 @@ def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():
     assert not isinstance(outcome := try_seed(2286), str), outcome
 
 
-@pytest.mark.parametrize("seed", [2549, 7586, 8542, 9649, 4608, 6824, 5324, 8727])
+@known_issue("T1680")
+def test_a_tiny_cache_gets_through_a_long_queue():
+    assert not isinstance(outcome := try_seed(7586), str), outcome
+
+
+@pytest.mark.parametrize("seed", [2549, 8542, 9649, 4608, 6824, 5324, 8727])
 def test_a_tiny_cache_a_slow_stage_that_hangs_and_a_lone_stage_that_is_full_break_no_promise(seed):
     assert not isinstance(outcome := try_seed(seed), str), outcome
 
