@@ -14,6 +14,7 @@ import psutil
 
 from relay.accounts.totals import Usage
 from relay.cluster.cells import CELL_RINGS
+from relay.control.links import MAX_DATAGRAM_LINKS
 from relay.errors import UserError
 from relay.options import LiveOptions, arguments, flags
 from relay.system.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line
@@ -27,6 +28,7 @@ PART = (sys.executable, "-m", "tools", "scale")
 ENVIRONMENT = NODE_ENVIRONMENT | {"PYTHONPATH": str(Path(__file__).parents[2])}
 STAGES = 4
 MACHINES_A_PROCESS = 48
+DATAGRAM_LINKS_A_PROCESS = 24  # From gateways. Each costs several times what a link by TCP does.
 RINGS_A_SPARE = 6
 FORMING_SUSPECT_S = 5  # Machines that start together in one process hold up each other's heartbeats.
 
@@ -45,6 +47,13 @@ class Layout(NamedTuple):
         return cls(
             rings, gateways or max(2 * math.ceil(rings / CELL_RINGS), 3), rings * STAGES + spares, sites
         )
+
+    @property
+    def hollow_processes(self) -> int:
+        """A real machine has a loop of its own, so those that share one must not fill it."""
+        if self.workers <= MAX_DATAGRAM_LINKS:
+            return min(math.ceil(self.workers * self.gateways / DATAGRAM_LINKS_A_PROCESS), self.workers)
+        return math.ceil(self.workers / MACHINES_A_PROCESS)
 
 
 class Lost(NamedTuple):
@@ -80,7 +89,7 @@ class HollowCluster:
 
     def start_workers(self, pace: Pace, first_port: int) -> None:
         token, workers = self.gateways[0].token(), self.layout.workers
-        processes = math.ceil(workers / MACHINES_A_PROCESS)
+        processes = self.layout.hollow_processes
         for number in range(processes):
             first, stop = workers * number // processes, workers * (number + 1) // processes
             folder, turn = self.folder / f"hollow-{number}", first % len(self.layout.sites)
