@@ -1,8 +1,9 @@
-"""Pads SmolLM2-360M with zeros until a row costs what the 1.7B's does, for machines that cannot be given the 1.7B.
+"""Pads SmolLM2-360M with zeros until a row costs what the 1.7B's does, for machines that lack the 1.7B.
 
     python -m experiments.siblings.widen FOLDER_OF_THE_360M NEW_FOLDER
 
-Its 32 layers then have as many weights, and as much KV cache, as the 1.7B's 24. It still says what the 360M says, up to rounding.
+Its 32 layers then have as many weights, and as much KV cache, as the 1.7B's 24.
+It still says what the 360M says, up to rounding.
 """
 
 import json
