@@ -69,6 +69,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [A ledger for speculation](ledger.md). What it has saved and cost is counted by outcome, and it stops when it does not pay.
 - [Guards that stop only what loses](mending-the-guards.md). A sibling's start is paid for, and one account for both guards lost.
 - [The price of a row](price-of-a-row.md). A step reads a cache once, so chains pay at long contexts; and the floor on a full ring.
+- [Speculation on eight machines](eight-machines.md). At 300 chats the guards bind, and then the slowest machine; and a stage killed under them.
 - [What a sibling costs the first stage](sibling-drafter.md). No passes ahead, a fifth machine, and the roofline.
 - [Taking the drafter off the critical path](off-the-critical-path.md). Each way's ceiling, and the trained model's table on two processors.
 - [One `Speculator`](speculator.md). The scheduler knows speculation by its calls alone, and the status says what limits drafts.
