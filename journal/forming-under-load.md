@@ -43,3 +43,9 @@ Over those 70 s the third averaged 24 cores: coordinators 6.6, fronts 5.5, hollo
   A total now asks a gateway three times while its agent is heard, since one missed call of 2 s made the total incomplete. Only a unit test shows that.
 - Three gateways with 100 streams ran for 15 minutes on two cores of that host. Their agents grew by 2 to 3 MB after the second minute. Once tests shared those cores, the rings stalled and **all 100 open streams were cut.** The cause was not traced.
 - A profile of a coordinator under many requests is flat: placing 13%, calls to rate limiters 10%, and its tick 6%. No small change there reaches the aims of [a gateway's costs](front-costs.md).
+
+## Seven gateways and one starved process
+
+`test_no_stream_is_wrong_or_cut_through_a_loss[gateway-7]` had twelve hollow workers in one process, with 84 datagram links from gateways. On a full host that process got 0.27 to 0.5 of a core.
+Stages were called silent about 1,000 times in a run, and 111 plans were proposed. In three runs of four, 26 to 60 of the 60 streams were cut. In four processes the same workers took 0.48 of a core in all, and two runs of two cut none.
+So the rig now spreads them. The last release passed that test in one process, so a worker's idle links may have become dearer. That has not been measured.

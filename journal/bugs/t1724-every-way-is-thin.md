@@ -23,7 +23,7 @@ and fills that line for up to half a minute. Heartbeats wait behind it, so stage
 
 ## What was tried
 
-To leave sockets whose packets were still acknowledged became a trial. The trunk's window began at one block, and after a failed trial the link came back and stayed for two minutes, with no probes.
+To leave sockets whose packets were still acknowledged became [a trial](../patches/thin-trial.patch). The trunk's window began at one block, and after a failed trial the link came back and stayed for two minutes, with no probes.
 That settles in virtual time. On real packets links still moved every few seconds, probably because a full link gives up datagrams for its TCP connection, and then nothing acknowledges packets.
 
 ## Test
