@@ -35,12 +35,15 @@ WAIT_S = 90
 CHUNK_BYTES = 100_000
 # Stands in for a library that never returns, and never lets go of the interpreter's lock.
 STUCK_LIBRARY = """
-import _thread, ctypes, signal, sys
+import _thread, ctypes, os, signal, sys
 def log():  # In a thread, since the signal may come while the main one holds the logger's lock.
-    _thread.start_new_thread(__import__("structlog").get_logger().info, ("x" * 1000,))
+    try:
+        __import__("structlog").get_logger().info("x" * 1000)
+    except Exception:
+        os._exit(1)
 if "worker" in sys.orig_argv:
     signal.signal(signal.SIGUSR1, lambda *_: ctypes.PyDLL(None).pause())
-    signal.signal(signal.SIGURG, lambda *_: log())
+    signal.signal(signal.SIGURG, lambda *_: _thread.start_new_thread(log, ()))
 """
 
 

@@ -104,7 +104,11 @@ def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():
 
 @known_issue("T1680")
 def test_a_tiny_cache_gets_through_a_long_queue():
-    assert not isinstance(outcome := try_seed(7586), str), outcome
+    outcome = try_seed(7586)
+
+    if isinstance(outcome, str) and "in vain for stream" not in outcome:
+        pytest.fail(outcome)  # Only its lateness is expected.
+    assert not isinstance(outcome, str), outcome
 
 
 @pytest.mark.parametrize("seed", [2549, 8542, 9649, 4608, 6824, 5324, 8727])
