@@ -572,6 +572,8 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T1740](t1740-a-reboot-forgot-the-plans.md) | A reboot of the gateway gave machines other layers than they held | mended |  |
 | [T1742](t1742-a-dead-worker-is-listed-again.md) | A coordinator that wakes from a pause registers a dead worker again | **open** |  |
 | [T1680](t1680-a-tiny-cache-recomputes-prompts.md) | A ring with a tiny cache computes its queue's prompts several times | **open** |  |
+| [T1681](t1681-begun-prompts-are-turned-away.md) | Under a flood from many tenants, prompts that have just begun are turned away | **open** |  |
+| [T1682](t1682-a-chat-beside-long-prompts-on-one-stage.md) | On one stage, a chat beside long prompts waits 3 ms longer than its bound | **open** |  |
 | [T1724](t1724-every-way-is-thin.md) | Where every way to a city is thin, links keep moving, and datagrams are slower than TCP | **open** |  |
 | [T1781](t1781-a-restarted-ring-came-back-short-and-cold.md) | After a power cut, a ring came back on its first machines alone, and cold | mended |  |
 | [T1782](t1782-a-returning-machine-loaded-the-wrong-layers.md) | A machine that returned to a shrunken ring first fetched layers that it would not run | mended |  |
