@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -13,6 +14,7 @@ from relay.accounts.database import Database
 from relay.accounts.queries import UsageQuery
 from relay.accounts.totals import LINE, Counts, Heading, Row
 from relay.agent.usage.accountant import Accountant
+from relay.agent.usage.accounts_process import MAX_THREADS
 from relay.agent.usage.other_gateways import OtherGateways, Peers
 from relay.agent.usage.usage_log_copies import LOST_S
 from relay.cluster.joining.client import NoAnswerError
@@ -29,6 +31,8 @@ class Agents:
     def __init__(self, folder: Path, names: Collection[str]) -> None:
         self._folder, self._loop, self._now_s = folder, asyncio.get_running_loop(), 0.0
         self.roster, self.linked = Roster(gateways={name: Gateway(1, name, "") for name in names}), set(names)
+        # Each has its own threads in a real cluster. With too few, all could be calls that wait for another.
+        self._loop.set_default_executor(ThreadPoolExecutor(len(names) * MAX_THREADS))
         self.of = {
             name: Accountant(folder / name, OtherGateways(name, self, partial(self._peers_of, name)))
             for name in names
