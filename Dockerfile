@@ -22,6 +22,6 @@ USER 10001
 WORKDIR /var/lib/relay
 # Keys, layers and logs. Kernels too: they are compiled for the processor that runs them, at the first start.
 VOLUME /var/lib/relay
-EXPOSE 8000 7400-7403 7400/udp
+EXPOSE 8000 7400-7403 7400/udp 7403/udp
 ENTRYPOINT ["relay"]
 CMD ["serve", "toy", "--host", "0.0.0.0"]

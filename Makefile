@@ -6,7 +6,8 @@ BIN := $(VENV)/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check install --quiet --no-compile
 # pip would compile on one core. Like pip, pass over the files that are meant for another version of Python.
 BYTECODE := { $(BIN)/python -m compileall -qq -j0 $(VENV)/lib 2>/dev/null || true; }
-PYTEST := $(BIN)/pytest --numprocesses=auto --dist=loadgroup
+# The order of a set of strings must not decide whether a test passes. See tests/conftest.py.
+PYTEST := PYTHONHASHSEED=0 $(BIN)/pytest --numprocesses=auto --dist=loadgroup
 KERNELS := $(shell grep -rlE --include='*.py' 'numba|kernels\.jit' src/relay)
 PROPERTY_TESTS = $(shell grep -rl --include='test_*.py' '^from hypothesis' tests)
 

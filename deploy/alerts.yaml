@@ -1,4 +1,4 @@
-# Warning signs for the promises in docs/promises.md. Every gateway reports every ring, hence each `max`.
+# Warning signs for the promises in docs/guarantees.md. Every gateway reports every ring, hence each `max`.
 # Each pool numbers its rings from 0.
 groups:
   - name: Output is exactly the unsplit model's

@@ -40,7 +40,7 @@ class Agent(NamedTuple):
     arguments: list[str]
     tool: str
     call: dict[str, object]
-    environment: dict[str, str]  # These two are its set-up, as in docs/clients.md.
+    environment: dict[str, str]  # These two are its set-up, as in docs/api.md.
     files: dict[str, str]
     result: str = ITS_OUTPUT  # What shows that a request has the call's result.
     later: tuple[str, ...] = ()  # The arguments for one more turn of the same session.

@@ -1,4 +1,4 @@
-"""Do our GGUF tokenizers agree with the real ones? See docs/models.md.
+"""Do our GGUF tokenizers agree with the real ones? See journal/model-runs.md.
 
     python experiments/gguf_vocabularies.py FOLDER
 
@@ -19,10 +19,10 @@ from typing import Any
 
 import gguf
 
-from relay.model.gguf_tokenizer import build_tokenizer
+from relay.model.gguf.tokenizer import build_tokenizer
 from relay.model.token_bytes import token_bytes_of
 
-VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "qwen35", "gpt-2")
+VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "qwen35", "gpt-2", "gemma-4")
 BORROWING = ("gpt-4o", "glm4", "minimax-m2", "deepseek-v3", "kimi-k2", "tekken")
 MORE_TEXTS = [
     "getHTTPResponse's I'M we'Ll 1234567",
@@ -82,7 +82,7 @@ def check(path: Path) -> bool:
     ):  # Its expected tokens skip the NFC that `transformers` applies, as we do.
         tokenizer.normalizer = None
     token_bytes = token_bytes_of(tokenizer, len(fields["tokens"]))
-    texts = Path(f"{path}.inp").read_bytes().decode().split(SEPARATOR)[:-1]
+    texts = Path(f"{path}.inp").read_bytes().decode().removesuffix(SEPARATOR).split(SEPARATOR)
     expected = [list(map(int, line.split())) for line in Path(f"{path}.out").read_text().splitlines()]
     prefix = " " if fields["model"] == "llama" else ""  # SentencePiece puts a space before every text.
     wrong = [

@@ -13,7 +13,7 @@ from typing import Any
 import anthropic
 import openai
 
-MAX_TURNS, MAX_TOKENS = 4, 150
+MAX_TURNS, MAX_TOKENS = 4, 600  # Enough for a thought too.
 SCHEMA = {"type": "object", "properties": {"city": {"type": "string"}}, "required": ["city"]}
 TOOL: dict[str, Any] = {"name": "get_weather", "description": "Get the current weather in a city."}
 CONVERSATIONS = [
@@ -88,11 +88,14 @@ def run(arguments: dict[str, Any]) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--url", default="http://127.0.0.1:8000")
-    url = parser.parse_args().url
+    parser.add_argument("--system", help="A system message, such as SmolLM3's /think or /no_think.")
+    parser.add_argument("--conversations", type=int, default=len(CONVERSATIONS), help="Only the first few.")
+    url = (options := parser.parse_args()).url
     model = openai.OpenAI(base_url=f"{url}/v1", api_key="none").models.list().data[0].id
-    for questions, dialect in product(CONVERSATIONS, (chat, responses, messages)):
+    for questions, dialect in product(CONVERSATIONS[: options.conversations], (chat, responses, messages)):
         print(dialect.__name__, questions)
         turn, history = dialect(url, model), list[Any]()
+        history += [{"role": "system", "content": options.system}] if options.system else []
         for question in questions:
             history.append({"role": "user", "content": question})
             answers = (turn(history, run) for _ in range(MAX_TURNS))

@@ -2,17 +2,13 @@
 
 There is one entry for each design decision. It states the problem and the choice, and then gives every option that was
 tried, with its numbers and our wrong guesses. An entry tells of the code as it was when it was written, and says at the
-top if a later one has overtaken it. Current results are in [the benchmarks](../docs/benchmarks.md), and [the
+top if a later one has overtaken it. Current results are in [the benchmarks](../docs/performance.md), and [the
 architecture](../docs/architecture.md) is the best introduction.
 
-[The bugs](bugs/README.md) have an index of their own, and [some limits](limits.md) have no fix. [The audit of `1b823a32`](audits/1b823a32.md) checks the promises from outside.
-[The new accounts](audits/usage-0.7.md) had a check of their own, and so had [the upgrade to 0.7](audits/upgrade-0.7.md) and [the accept queue and lost holders](audits/ports-and-holders-0.7.md). The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
-[The 8-bit types and the drafters](audits/int8-and-drafts-0.7.md) were checked from outside too.
-[The new accounts](audits/usage-0.7.md) had a check of their own, and so had [the upgrade to 0.7](audits/upgrade-0.7.md) and [the accept queue and lost holders](audits/ports-and-holders-0.7.md). So had [workers with no lease](audits/control-plane-0.7.md). The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
-[Forwarding, NAT and thin links](audits/paths-0.7.md) were tried on real packets.
-[The new accounts](audits/usage-0.7.md) had a check of their own, and so had [the upgrade to 0.7](audits/upgrade-0.7.md) and [the accept queue and lost holders](audits/ports-and-holders-0.7.md). So had [shedding, rate limiters and the accounts process](audits/fronts-and-accounts-0.7.md). The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
-[The new accounts](audits/usage-0.7.md) had a check of their own, and so had [the upgrade to 0.7](audits/upgrade-0.7.md) and [the accept queue and lost holders](audits/ports-and-holders-0.7.md). So had [rings that shrink and grow](audits/fitting-rings-0.7.md). The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
-Earlier ones were [at `4da9a81c`](audits/4da9a81c.md), [at `9ab60eb1`](audits/9ab60eb1.md), [at `9e3fc46`](audits/9e3fc46.md), [at `c3ef762`](audits/c3ef762.md), and [at `e9e6d20` and `df8540b`](audits/df8540b.md).
+[The bugs](bugs/README.md) have an index of their own, and [some limits](limits.md) have no fix. [The audit of `86e8e0c4`](audits/86e8e0c4.md) checks the promises from outside.
+These parts of 0.7 were tried by someone who did not write them: [the manual](audits/newcomer-0.7.md); [the new accounts](audits/usage-0.7.md); [the upgrade to 0.7](audits/upgrade-0.7.md); [the accept queue and lost holders](audits/ports-and-holders-0.7.md); [workers with no lease](audits/control-plane-0.7.md); [shedding, rate limiters and the accounts process](audits/fronts-and-accounts-0.7.md); [rings that shrink and grow](audits/fitting-rings-0.7.md); [the 8-bit types and the drafters](audits/int8-and-drafts-0.7.md); [small steps, biased keys, loans and unequal twins](audits/small-steps-and-loans-0.7.md); [forwarding, NAT and thin links](audits/paths-0.7.md); [the new models and `relay plan`](audits/models-0.7.md); [the gateways' short ways](audits/short-ways-0.7.md); [fetching through a peer, pauses and thin cities](audits/no-spares-0.7.md).
+[A stall in an earlier audit's `trials`](audits/stall-in-trials.md) was traced to etcd's syncs. The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
+Earlier ones were [at `1b823a32`](audits/1b823a32.md), [at `721317df`](audits/721317df.md), [at `b7716885`](audits/b7716885.md), [at `4da9a81c`](audits/4da9a81c.md), [at `9ab60eb1`](audits/9ab60eb1.md), [at `8fe7f30`](audits/8fe7f30.md), [at `7c672c5`](audits/7c672c5.md), [at `9e3fc46`](audits/9e3fc46.md), [at `c3ef762`](audits/c3ef762.md), and [at `e9e6d20` and `df8540b`](audits/df8540b.md).
 
 ## Read these five first
 
@@ -34,7 +30,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 |---|---|
 | the toy | The 8-layer, 2.1M-weight code model that ships with Relay, at two layers a stage. Each step is padded to a *modelled cost* of 5 ms plus 40 µs a row, about that of a quarter of a 70B model on an accelerator. |
 | `harbourline` | The default network: Sydney, Melbourne, Perth and Brisbane, with hops of 20, 50, 60 and 30 ms at 1 Gbit/s. A trip takes about 200 ms, so plain decoding makes about 5 tokens a second. |
-| `lan`, `near`, `far`, `thin`, `busy`, `saturated` | Variations: hops of 1, 20 or 60 ms; links of 32 Mbit/s; and rows that cost three or ten times as much. [Measuring](../docs/measuring.md#profiles) has the details. |
+| `lan`, `near`, `far`, `thin`, `busy`, `saturated` | Variations: hops of 1, 20 or 60 ms; links of 32 Mbit/s; and rows that cost three or ten times as much. [Measuring](../experiments/README.md#profiles) has the details. |
 | `steady` | The headline workload: 300 requests that arrive over 20 s, each for about 500 tokens of fresh code at a temperature of 0.9 to 1. |
 | `repetitive`, `storm`, `starve` | Text that loops; tables of digits whose n-gram matches soon fail; and easy requests mixed with hard ones. |
 | "2.7 times off" | The median request's tokens a second, divided by that of the same cluster with speculation off. |
@@ -69,7 +65,11 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [A ledger for speculation](ledger.md). What it has saved and cost is counted by outcome, and it stops when it does not pay.
 - [Guards that stop only what loses](mending-the-guards.md). A sibling's start is paid for, and one account for both guards lost.
 - [The price of a row](price-of-a-row.md). A step reads a cache once, so chains pay at long contexts; and the floor on a full ring.
-- [Speculation on eight machines](eight-machines.md). At 300 chats the guards bind, and then the slowest machine; and a stage killed under them.
+- [The final figures of 0.7](final-figures-0.7.md). Every run against 0.6, and of speculation on against off, in turn on one machine.
+- [Guards that lend](guards-that-lend.md). Why speculation kept stopping itself on a busy ring, and what bounds it once it does not.
+- [Lending by a stream's own outlook](lending-by-outlook.md). Hard streams keep the floor beside a sibling, but for short answers, and why those cannot.
+- [What bounds speculation on a trained model](what-bounds-speculation.md). The roofline, and each aim with what was reached and what holds it there.
+- [Speculation on eight machines](eight-machines.md). At 300 chats it gains about 1.05 on eight and 1.33 on sixteen. Also: which shape of ring, and a stage killed.
 - [What a sibling costs the first stage](sibling-drafter.md). No passes ahead, a fifth machine, and the roofline.
 - [Taking the drafter off the critical path](off-the-critical-path.md). Each way's ceiling, and the trained model's table on two processors.
 - [One `Speculator`](speculator.md). The scheduler knows speculation by its calls alone, and the status says what limits drafts.
@@ -138,19 +138,24 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [A shared prefix is read once a step](shared-prefixes.md). Streams with the same pages put their queries through the same tiles, and no bit changes.
 - [A KV cache of 8 bits](int8-kv-cache.md). Rotated queries, keys and values, and weights in blocks, so that both products run on bytes.
 - [Kernels near the limit of their arithmetic](kernels-at-the-limit.md). A tenth more from products and half more from long attention, with the same bits. 73% of the int8 peak is the most that they allow.
+- [Small steps wait for memory, and large ones for loads](small-steps.md). Four pages in turn and two panels at once gain a fifth, and the comparison with llama.cpp and OpenVINO.
 - [A type that lets the integer units run](int8.md). `--quantize int8` rotates 256 inputs onto one scale, with bounds that let AVX2 add in 16 bits.
 - [Rough products for drafters](rough-products.md). With AVX2, sums of 16 bits make a sibling's rows much cheaper. Weights of four bits lost too many hits.
 - [Idle threads sleep, each on its own core, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps over 0.4 of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
   that every state is only a cache.
+- [`relay plan`](relay-plan.md). The planner's own arithmetic for memory, and a few timed layers for speed. On four machines with `--poll`, memory was within 6% and speed within 32%. Without it, speed was up to 53% off, and on one shared host 116%.
 - [The large open models](large-open-models.md). Five families as options of one layer, latent attention on the ordinary kernel, and
   twelve formats of tool calls as one table.
+- [Gemma 4 and Mistral 3](gemma-4-and-mistral-3.md). Windowed layers with heads of their own, queries that grow, and a notation for calls
+  that one small machine turns into JSON for both the parser and the grammar.
+- [Sparse attention](sparse-attention.md). A row's chosen slots are gathered into a short sequence for the ordinary kernel, and layers that share a choice stay in one stage.
 - [Which layers each stage takes](splitting.md). One search over all splits counts every stage's memory and work, and
   says by how much a model does not fit. Machines are rated, not timed.
 
 ## The network
 
-- [A link sends what its path can carry](thin-links.md). A full trickle gets a window of two packets and no parity.
+- [A link sends what its path can carry](thin-links.md). A thin path gets a window of what it delivers, no parity, and no stale backlog.
 - [A lost packet costs no round trip](lossy-links.md). UDP with Reed-Solomon parity keeps full speed at 1% loss, where
   TCP kept a quarter.
 - [Two nodes talk if any path joins them](other-paths.md). A link keeps its keys and its blocks, and moves to a third node
@@ -167,6 +172,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   keep warm links to spares.
 - [A ring fits the machines that there are](fitting-rings.md). With no spare it shrinks, and grows back by a planned move. Another order of cities seldom beats forwarding.
 - [Twin rings](twins.md). The standby machines form a second ring that also serves, and a stalled stream is hedged on both.
+- [Unequal twins, and seven machines](unequal-twins.md). Twins share streams by speed, gather their slow machines in one ring, and serve as four and three when one is lost.
+- [A virtual core that halts loses its place](stolen-time.md). Stolen time came from waking, and `--poll` ends most of it.
 - [Every stage has a partner](partners.md), which always has its pages and says so. A planned move fills its successor first.
 - [One store of pages](page-store.md). Pages go to the stage's disk and to the machine that would replace it, when that is
   cheaper than computing them again.
@@ -204,7 +211,8 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Usage that is counted once](usage.md). Each core's life has its own book, and a request joins its sums only if no other can know of it.
 - [The link is the lease](link-is-the-lease.md). Workers register with their cell's coordinators, so no gateway works for another cell's workers.
 - [Forming fed its own overload](forming-under-load.md). Changes that can wait do, a busy link is seldom probed, and 168 rings form in about a minute.
-- [Accounts have a process of their own](accounts-process.md). The agent passes pages and totals on as bytes.
+- [50,000 streams on 28 gateways](fifty-thousand-streams.md). A coordinator takes a few starts in each pass, so that lateness does not spread. The gateways are full at 46,000.
+- [Accounts have a process of their own](accounts-process.md). The agent passes pages and totals on as bytes. Also: why leases lapsed in `churn`, and why agents grew.
 - [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
   opens no port.
@@ -257,6 +265,12 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   guard, as users do.
 - [Quick CI](quick-ci.md). The simulator's tests run on every core at the lowest priority, in the time that real clusters leave.
 - [Why a stage grows after its cache is full](stage-memory-drift.md). Two indexes are still growing, and both stop. We found no leak.
+
+## Behind the manual
+
+- [The runs behind the figures for speculation](benchmark-runs.md), [for models](model-runs.md) and [for scale](scale-runs.md). Every run, with its method and commands.
+- [Three known failures of speculation](three-failures.md). Reject storms, batch starvation and stale windows, before and after.
+- [Corner cases](corner-cases.md). The finer points of the API, keys, usage and drafters.
 
 ## The code
 

@@ -2,7 +2,7 @@
 
 Keys are made and revoked by `relay keys`, and only their digests are kept. The issued and the revoked both only grow, so copies may meet in any order and at any age.
 They lie beside the roster in 256 shards, and a change costs one shard on each disk and each link. `--api-keys FILE` is a read-only list for its own gateway.
-With 100,000 keys, a new key works and a revoked one is refused on three gateways within 0.8 s of typing the command. [The manual](../docs/keys.md) has the commands.
+With 100,000 keys, a new key works and a revoked one is refused on three gateways within 0.8 s of typing the command. [The manual](../docs/tenants.md#api-keys) has the commands.
 
 ## The problem
 
@@ -28,7 +28,7 @@ A shard is the keys whose digests begin with the same two hex digits. Its hash i
 A message carries every hash, about 6 kB, and up to 16 differing shards. The roster no longer grows with the keys, and no message grows with more than a sixteenth of them, so nothing
 outgrows a revocation ([S7](bugs/s7-roster-outgrows-revocation.md)).
 
-Moving a copy in pieces touches [catching up](../docs/deploy.md#catching-up). A machine's word now counts only with the message that leaves nothing of its copy unseen (`Keyring.covers`).
+Moving a copy in pieces touches [catching up](../docs/operate.md#catching-up). A machine's word now counts only with the message that leaves nothing of its copy unseen (`Keyring.covers`).
 With that check planted out, the histories fail. While a worker is still bringing news, the wait for it begins again.
 
 ## Figures

@@ -3,7 +3,7 @@
 **The choice.** Requests wait at the gateway until a ring can serve them well, and every remedy comes out of what a ring
 says that it has to spare. A ring's state is one table, in which load does not appear. Offered four times its capacity with
 `--max-queue-s 10`, a ring now completes what it does at its best, with no gap of a second, and starts no remedy. Real
-machines [needed more](overload-on-machines.md), and [still miss](../docs/overload.md) on completions.
+machines [needed more](overload-on-machines.md), and [still miss](overload-on-machines.md) on completions.
 
 **The problem.** Nothing refused a request until the KV cache was full. By then SmolLM2's ring ran 3,000 streams, and
 preempted some for two minutes. With twins, late answers started hedges, which made more answers late: 58,000 recoveries
@@ -13,7 +13,7 @@ with no fault. In a recovery only the new stage computes, so it was taken for sl
 
 That is `python -m experiments.overload.virtual --scale 8 --hang-up-s 30 --phases M:100,M:140`, in its last 140 s, at
 `0eb620f` and with `--max-queue-s 10`. One run a point. Virtual time charges nothing for reading messages, so it shows the
-work wasted on clients that have left, but not the twins' collapse. [Real machines](../docs/overload.md) have their own page.
+work wasted on clients that have left, but not the twins' collapse. [Real machines](overload-on-machines.md) have their own page.
 
 ## Admission
 
@@ -110,6 +110,26 @@ On `thin`, on and off send the same rows at the same rate, and the first token's
 turns. With admission, on a quiet machine, it was 9.6, 10.2, 10.3, 9.7 and 10.9 s against off's 12.1, 11.4, 9.8, 13.8 and 10.7.
 With arrivals spread over 30 s it was 2.2, 2.8, 2.9, 2.4 and 2.1 against 2.7, 2.5, 2.3, 2.2 and 2.5: one pair was 1.26 times,
 for a bound of 1.25. Those runs stopped at the last first token, and checked no output.
+
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#a-rings-state) has what a user needs. These are the finer points.
+
+An *answer* is a batch that came back, and a *slow answer* one from a ring with a straggler. A *pause* is 0.4 s without
+one. A ring's *timeout* is one trip, with a long step at every stage, as the ring measures them. A token is *overdue* after
+a trip with steps as long as the waiting prompts can make them, which is often much sooner. *Silence* is 3 s, or three timeouts if that is longer. The planner takes no stage of a `serving` or `straggling` ring
+for dead. Every fixed time is a field of `Timing` (`placement/timing.py`), which asserts how they relate.
+
+**Admission.** A prompt is *owed* the bottleneck's time until its first token is back, and a ring may owe three timeouts'
+worth (`placement/record.py`). The first stage runs prompts mostly in the room that its streams leave, so as it fills, they
+come back more slowly, and fewer are sent. Other requests [wait at the gateway](../docs/api.md#waiting), where tenants take turns
+(`placement/admission.py`). Streams that have lost their ring go through the same window, ahead of new requests on both twins.
+The gateway and the first stage order tenants with one weighted fair queue (`relay.ring.scheduling.fair_queue`). The first stage says when it has begun a prompt. Until then
+`placement/queue_bound.py` counts its wait, and nothing is forecast. `placement/deadlines.py` ends every other wait.
+
+**One budget.** A ring reports its *spare* share: what committed rows do not need, whether or not drafts are using it.
+Moves and help with another ring's lost streams may be owed that share of a timeout, and hedges, longest gap first, that
+share of three (`placement/remedies.py`). So a full ring is given no work that may be needless. Pages go to [partners](partners.md#the-rules-in-07) regardless.
 
 ## What is left
 

@@ -1,7 +1,7 @@
 # Several models at one front, and cells
 
 **A conversation hashes to a cell, and only streams with little to lose give way to load. Which gateways hold a cell is recorded, not hashed. A front loads a model
-in the parent of its helpers, and its event loop gets plain data.** [Cells](../docs/cells.md) says how it behaves.
+in the parent of its helpers, and its event loop gets plain data.** [Cells](../docs/architecture.md#cells) says how it behaves.
 
 ## The problem
 
@@ -77,6 +77,55 @@ there are enough for three rings, and only those 12 move. Ids are numbered, so t
 - **A new cell began with every gateway,** as an unrecorded pool does, and evening out then moved 28 of 45. It now begins with none.
 - **Draining a gateway sent its streams to other cells,** away from their pages, since a cell was judged by the core in use. It is now judged by its fittest.
 - **`/health` failed for one cell's sake.** A front now asks the others.
+
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#cells) has what a user needs. These are the finer points.
+
+There is nothing to set. Join machines as usual, and have three gateways for every 100 workers. `relay status --json` gives each worker's `pool`; cells' ids are like `5a97b780` and `5a97b780.1`.
+
+### Machines
+
+- A cell's quota is the machines for 24 rings, and one ring's worth of spares: 100, with four stages. With `--sites`, it has a quota at each of those sites, and machines elsewhere take the places that those leave empty.
+- A joiner goes to the smallest cell. Machines beyond the quotas serve where they are, until they are enough for three rings, by the same rule. They then found the next cell, and their workers restart.
+- A pool that is already too large keeps 24 rings running, and the rest of its machines found cells.
+- `--rings` counts all the cells' rings. Up to 35 stay in one pool.
+- A cell that `relay remove` leaves too small for a ring is given up. Remove machines that are gone for good: until then they count towards their cell's quota, and its share of conversations.
+
+### Gateways
+
+Each gateway's coordinator holds one cell, and the cells share them evenly, across sites. A cell has at least two, so with too few gateways, some hold several.
+One that is silent for 10 s leaves its cell, which gets another if it now has too few. One that is drained stops counting within a minute. Both need etcd.
+
+A worker talks only to its own cell's coordinators. It is registered while one of them has heard it in the last 5 s, and [holds no lease in etcd](link-is-the-lease.md).
+They ping it once a second, and four times while anything is late. In a pool of up to 64 workers, any stream quickens the pings too.
+In a larger one, a first stage that serves several gateways sends later tokens up to 0.1 s late, so that they share packets.
+
+### Which cell serves a request
+
+A conversation, by its tenant and its [opening](../docs/architecture.md#choosing-a-ring), hashes to an order of the cells, weighted by their machines. It runs in the first that it has no reason to pass:
+
+| a cell | is passed by | and its waiting streams leave |
+|---|---|---|
+| with no gateway or no ring | all | at once if its gateways' links close; otherwise after 2 s and the price of their prefill |
+| that refuses a request, or whose KV cache is too small | that request | at once |
+| with a queue of over 1 s | those whose prefill costs less than the rest of the wait | after 2 s and the price of their prefill, 80 a second from each front process |
+| with over a tenth more streams for each ring than the mean, and four more | prompts under 1,024 tokens, and openings that three of a front process's streams share | never |
+
+The price of a prefill is five times its duration. A stream goes on exactly, and leaves only for a cell that has room. It tries three cells at most between two tokens.
+
+When one cell is lost, this is what the others' median stream keeps of its speed. It is **in virtual time, with one ring in each cell**: `python -m experiments.cells.loss 7 76 400`.
+
+| cells | streams in each | prompt tokens | for 2 s | for the next 4 s |
+|---|---|---|---|---|
+| 7 | 76 | 400 | 0.95 | 1.03 |
+| 7 | 20 | 2,000 | 0.93 | 1.00 |
+| 2 | 76 | 400 | 0.54 | 0.97 |
+
+### Limits
+
+- A front that has had no stream for 30 s keeps links to only one cell of each model. Its next request may wait 0.1 s and a handshake, or 2 s if its cell has been lost.
+- A command that gives no key on a gateway's own machine runs only in that gateway's cell.
 
 ## What is left
 

@@ -54,7 +54,7 @@ once, and those of a machine that loses power do not. The `pause` and `cut` faul
 ## The independent check
 
 Our own checks share our blind spots. So someone who wrote none of the code listed every promise in the documents, and
-checked each under faults with a client of their own. [The promises](../docs/promises.md) has the latest run. The first
+checked each under faults with a client of their own. [The promises](../docs/guarantees.md) has the latest run. The first
 run found no wrong token, but three broken promises:
 
 - A request whose `n` choices were too large for a ring only when taken together got a 429, which invites a retry, and

@@ -35,6 +35,15 @@ One helper's time for a later turn, in ms, in a loop on a shared machine. The to
 
 The last row gained nothing that showed through the noise. Single turns of 275 and 389 ms went away once the heap was frozen, as a helper's is. On the event loop, a prompt's page keys went from 8.7 to 4.0 ms.
 
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#choosing-a-ring) has what a user needs. These are the finer points.
+
+A prompt is cut into pieces where its tokenizer is sure to cut it: at the template's control tokens, and between words under GPT-2's pattern. Each tenant's pieces are cached, so only new ones are tokenized,
+and the tokens are exactly those of the whole text. A text with no such place, such as a plain completion under SentencePiece, is tokenized whole. The body is still parsed, and the template rendered, in full.
+
+The cache grows to 1,024 contexts' tokens or 512 MiB, whichever is less, and a tenth more for its index. It is only in memory. Tenants share its room, but never a piece.
+
 ## What is left
 
 `python -m experiments.conversations.gateway_cost tests/gateway/real_templates/GLM-4.6.jinja` times a real gateway with its helpers: 68 to 80 ms a turn on a busy machine, of which about 50 are the helper's.

@@ -1,6 +1,6 @@
 # A drafter with no flag
 
-**The choice.** `relay serve` and `relay up` take a head or a small sibling that lies beside the model, and for a Hub id fetch a pinned one from the same publisher. [The rules](../docs/drafters.md#heads-and-siblings) are in the manual.
+**The choice.** `relay serve` and `relay up` take a head or a small sibling that lies beside the model, and for a Hub id fetch a pinned one from the same publisher. [The rules](../docs/models.md#heads-and-siblings) are in the manual.
 
 **The problem.** As it came, SmolLM2-1.7B gained 1.05 times on chat, since retrieval hits one token in ten of a short answer. With `--draft-model` and its 135M, one stream gained three to five times. Nothing told a user so.
 

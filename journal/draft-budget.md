@@ -150,6 +150,25 @@ None of these moves `steady` by more than 1 or 2%. They matter at the edges, on 
 Taking rows back brought a bug that we found by reading the code: drafts could still grow from a removed row, whose slot
 had gone to another.
 
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#the-price-of-a-draft) has what a user needs. These are the finer points.
+
+Three things are called a budget. The *KV budget* grants pages. The *token budget* sizes each step, and measures the ring's
+load to set a price. The *draft budget* chooses the drafts that are worth that price. Whenever prompts or batches are queueing, a charge is added to the price, which soon stops all drafts.
+
+A candidate's probability is adjusted in three ways before it meets the price. It is boosted if its stream is slower than the
+others, or braked if faster, discounted if its parent's verdict will soon be back anyway, and divided by its row's cost.
+
+Each stage fits its steps' times (`ring/meters/cost_meter.py`): a fixed cost, a cost for each row, and one for each slot of KV cache that is read.
+A step reads a stream's cache once for all its rows. So a draft that leaves alone pays for that reading, and one beside its parent does not. So a
+sibling makes its pass before the step, and makes more of them where the readings that they spare repay that.
+
+The price serves all streams together, and a stream whose own drafts are wrong would only lose by it. So the *slowdown guard* (`ring/drafting/slowdown_guard.py`)
+keeps each stream's *lead* over speculation off, from an estimate of what drafts add to a trip (`ring/drafting/draft_delay.py`).
+While more than the slowest 1% are behind, every draft is charged more, except those that help such a stream to catch up, until its own have failed.
+A stream with a long way to go is [lent](guards-that-lend.md) part of what a proven drafter should gain it, and each miss or delayed token shrinks the loan until its next right draft.
+
 ## What bounds it
 
 With [residual correction](residual-correction.md) in the drafter, the budget reached 2.79 in virtual time, and [real

@@ -1,7 +1,9 @@
 # Speculation on eight machines
 
+**[In the latest runs](#sixteen-zen-4s), 300 chats gained about 1.05 on eight Zen 4s and 1.33 on sixteen. The aims of 1.4 and 2 were missed.** What follows first is of the earlier runs, on Zen 5s.
+
 **At 150 chats a ring, speculation as it is gains about nothing: its guards stop it, while no stage is 75% busy. With [two changes to the price](price-of-a-row.md#why-the-guards-bind), a quiet ring gained 1.27 and 1.30. The aim of 1.4 was not met.
-Those changes are not in the code. On all eight machines, some of which were short of processor time, they gained nothing either.**
+[A later entry](guards-that-lend.md) replaced those changes. On all eight machines, some of which were short of processor time, they gained nothing either.**
 With a stage killed under 300 streams, all were exact, and the longest gap was 1.7 s.
 
 **The question.** 300 chats with SmolLM2-1.7B fill 32 cores, so one host cannot say what speculation gains where there is room for drafts.
@@ -69,9 +71,69 @@ It also gave the same first 100 tokens for 16 answers of four other runs. Wherev
 
 ## What else a user meets
 
-Nothing stopped one. A new cluster served 48 s after `relay serve`, with its layers fetched, and became twins by itself. Kernels first took 70 to 115 s to compile. These three have no test yet:
+Nothing stopped one. A new cluster served 48 s after `relay serve`, with its layers fetched, and became twins by itself. Kernels first took 70 to 115 s to compile. These three [have since been mended](unequal-twins.md):
 
 - **Routing and evening out work against each other.** In four runs one twin read nearly all prompts, and held 167 streams to 133. One of them had 311 moves for 481 requests.
   The router prefers the quicker twin, and `remedies.moves` sends streams back to the slower.
 - **A stage whose rows took over four times as long as its twin's kept its streams,** at 1.9 tokens a second beside 3.0. We did not find why it was not taken for a straggler. With 35% stolen there were also gaps of up to 4.4 s.
 - **After one machine of eight is lost, three more stand idle** as spares. The median of 300 streams fell from 2.8 to 1.4 in one run, and was 2.0 in the other.
+
+## The second question
+
+The guards now lend to streams, and twins share by speed. Virtual time forecasts 1.25 of off on eight machines, and 1.55 on sixteen, which no single host can check.
+What do eight and sixteen machines give, and does the time that hosts take still decide it? Does a lost machine leave all seven at work?
+
+## Which shape
+
+Virtual time, by `experiments/siblings/sustained.py` at a Zen 5's costs: one ring with its share of 300 chats, each one run of 25 s.
+
+| machines | rings and stages | layers with drafts | off | on | over off |
+|---|---|---|---|---|---|
+| 8 | **two of 4** | 5/7/6/6 | 3.54 | 4.37 | 1.23 |
+| 8 | the same | 4/7/7/6 | 3.54 | 3.87 | 1.09 |
+| 8 | one of 8 | 1/4/3/4/3/4/3/2 | 3.19 | 3.00 | 0.94 |
+| 12 | three of 4 | 5/7/6/6 | 3.84 | 5.43 | 1.41 |
+| 15 | three of 5, with a drafting machine | 1/6/6/6/5 | | 6.26 | |
+| 16 | **four of 4** | 5/7/6/6 | 4.01 | 6.21 | 1.55 |
+| 16 | the same | 4/7/7/6 | 4.01 | 6.41 | 1.60 |
+| 16 | two of 8 | 1/4/3/4/3/4/3/2 | 3.55 | 6.04 | 1.70 |
+
+More stages share no more work, and put twice the streams on one drafter. Two rings of eight have the best ratio only since their off is slower. So the defaults stay.
+Twelve machines are still two rings and four spares, which keep their pages: `--rings 3` gives up those partners for a quarter more speed. Fewer cities would be quicker still, and were not tried.
+**No shape reaches 2.** Halving the price on sixteen machines lost 4%. Off's rows take a fifth of a ring of 75 streams, and each token that drafts add brings 0.4 wasted rows, its share of a prompt and the sibling's passes.
+
+## Sixteen Zen 4s
+
+The method is as above, and **the model is still the 360M, padded to the 1.7B's cost.** But the machines were Zen 4s, whose row took 0.5 to 0.6 ms where a Zen 5's took 0.33. The code was that of `17b44760`, with `--poll`.
+Of 22 machines we left out those that had lost most time. A and B are two sets of eight, which ran side by side. Speeds are over 40 s, and no request failed.
+
+| | median | slowest 1% | total | first token's p99, s | most stolen |
+|---|---|---|---|---|---|
+| A, on | 2.59 | 2.25 | 799 | 1.54 | 9% |
+| A, off | 2.48 | 2.22 | 745 | 1.78 | 6% |
+| A, on, other prompts | 2.55 | 2.27 | 809 | 1.19 | 4% |
+| B, off | 2.14 | 1.54 | 566 | 30.3 | 28% |
+| B, on | 2.35 | 2.05 | 712 | 1.71 | 10% |
+| sixteen, on | **4.13** | 2.77 | 1,252 | 1.22 | 2% |
+| sixteen, off | 3.11 | 2.62 | 898 | 1.73 | 11% |
+| sixteen, on, with the guards loosened | 4.00 | 2.29 | 1,206 | 1.38 | 12% |
+| sixteen, on, of which seven stood idle ([T1920](bugs/t1920-a-drafting-machine-idles-others.md)) | **2.47** | 1.86 | 715 | 1.99 | 17% |
+
+That is fewer than three runs of each, and off lost more time on sixteen than on did. Seven other runs do not count:
+
+| | median | total |
+|---|---|---|
+| Before [`--poll`](stolen-time.md), with 42% stolen: off; on | 0.90; 2.03 | 262; 610 |
+| With idle loops started by hand, and older kernels: A on; B off | 2.74; 2.37 | 839; 665 |
+| With those loops in another session, where they took half of every core: A off; B on | 0.94; 0.78 | 181; 145 |
+| B, off: one machine was never started, so one ring served | 2.06 | 611 |
+
+**What binds.** Eight are full: committed rows take half of the slowest stage, and the price is 0.7 to 1. On sixteen it is 0.4 to 0.5, and loosening the guards gained nothing, so rows bind there too.
+But in the default run the budget of one ring of four rested throughout, and its streams are the slowest 1%. With speculation off, 242 streams were hedged needlessly.
+
+**Twins.** No run with `--poll` moved a stream. In the second run without it, a twin with two starved machines held 49 streams, and the other 249. No run was long enough to show an exchange of machines.
+
+**A stage killed,** in Perth, after A's second run with speculation. The longest gap was 1.84 s. The other three served as a short ring 19 s later, and had 81 streams after 56 s.
+The median was 1.85 for 20 s, then 2.49, and then 2.74.
+
+**Outputs.** `relay reference` gave the same 16 tokens across the kill for the 296 streams that it met, and the same first 100 for four answers of each of seven runs. Wherever two runs had the same request they agreed: 612,000 tokens of 5,244 answers.

@@ -87,6 +87,19 @@ the wrong port. Ports are now remembered, and waited for.
 - **A gateway alone listens for 1.5 s before it starts etcd.** Its disk may date from before the others joined, and then
   only hearing from them can tell it that it is no longer alone.
 
+## The rules in 0.7
+
+[The manual](../docs/deploy.md#three-gateways) has what a user needs. These are the finer points.
+
+- **The etcd that comes with Relay is 3.5.1, which is old,** so it listens on loopback alone, and the agents carry its
+  peer traffic inside Relay's own TLS, between gateways only.
+- **etcd does not sync its disk,** so no repair waits for a slow one. After a reboot a member starts empty, and has no vote until it has caught up. If the others have no quorum without it, they start etcd afresh in 15 s.
+  Each gateway saves a copy of the plans, so stages stay where their layers and pages are.
+- **At most five gateways run a member of etcd,** at as many sites as there are. The others pass their calls on. A member that is away for 30 s is replaced.
+  If three of the five are lost at once, the other gateways start etcd afresh, as long as most of all the gateways are up.
+- `relay serve MODEL --etcd URLS --etcd-tls-dir DIR` uses an etcd of your own. Only gateways' machines talk to it, and clusters can share it. Relay cannot log in to it, so guard it with client certificates, and not with users. Leave its JSON gateway on, and set its `auto-compaction-retention`, since Relay does not compact it.
+  To change either, or to go back to Relay's, run `relay serve` again: every gateway follows, credentials included.
+
 ## A mistake that a test found
 
 API keys travel in the roster too, so that a key removed on one gateway is removed on all. Whenever the roster's keys

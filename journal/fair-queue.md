@@ -48,7 +48,7 @@ beside twelve hogs from 5.2 s to 1.8.
 
 ## Real processes
 
-[The one full run so far](../docs/overload.md#measurements) gave no error after a 200, but missed on throughput, gaps and one light request. It had three cores for eight workers, three gateways and the clients.
+[The one full run so far](#the-floods-on-twelve-cores) gave no error after a 200, but missed on throughput, gaps and one light request. It had three cores for eight workers, three gateways and the clients.
 Its median stream made 1.2 tokens a second, where a flood of 36 s on the same cores, a few commits earlier, made 2.75 with a longest gap of 2.9 s. So the cores may have been the limit, but that was not shown.
 It should be repeated on a quiet machine.
 
@@ -88,9 +88,47 @@ The core of retrials had to stay. No count of failures tells that sender from a 
 At first a tenant's tag outlived the queue. So on a ring that kept up, the largest tenant's prompts went last in every burst, and `steady`'s first tokens' p99 rose from 0.53 to 0.65 s in virtual time, and from 0.58 to 0.72 on real processes.
 Forgetting the tags whenever nobody waits gives 0.56. Also letting shorter prompts go first among newcomers gave 0.56 too, with a median of 0.29 s for 0.31, and was not kept.
 
+## The rules in 0.7
+
+[The manual](../docs/operate.md#overload) has what a user needs. These are the finer points.
+
+### Whose turn it is
+
+Tenants that wait get rows in proportion to their weights. A tenant is charged its prompts' uncached tokens and its streams' output. It saves nothing up while idle,
+but a new or quiet tenant goes ahead of those who flood. A tenant's own requests go in order, and a resumed stream goes first.
+
+Prompts of over 2,048 tokens have a queue of their own, so no chat waits behind them. So have shorter ones that take a slow ring seconds.
+If clients are hanging up as they wait, a request that is near that age goes to the back, once.
+
+Tenants that each ask once are all equal, so a flood of new names is served in order of arrival. Without [API keys](../docs/tenants.md#api-keys), any caller can make up names.
+
+### Refusals
+
+| when | the client gets |
+|---|---|
+| Another request of its tenant has waited a quarter of `--max-queue-s` at this gateway, and still waits | 429 at once |
+| It has itself waited `--max-queue-s`, or 2 s if that is longer | 429; or, after [the 200 at 25 s](../docs/api.md#waiting), the error `full` |
+
+`Retry-After` is a quarter of the bound, and 25 s at most. Only time behind others counts. That leaves out a request's own prompt, even while that is being
+prefilled for another request, and the time in which no ring serves. A request with several choices or prompts waits only until the first has begun. A resumed stream is never refused for a wait.
+Under a bound of 300 or more, no prompt counts for more than 37.5 s of another's wait, so eight at once are served however long they are.
+
+`relay:queued_requests` counts those that wait at a gateway.
+
+### Keeping streams fast
+
+A flooded ring fills until its streams are slow. `--min-stream-speed` trades completions for speed. Each gateway measures its own streams on each ring, over three seconds.
+An idle ring takes 16 at once, and then each second as many more as the median's lead allows. So a burst starts more slowly, and a speed that even an idle
+ring cannot reach leaves it running 16 streams at a time.
+
+### A stage lost in a flood
+
+Nothing is kept free for a recovery. Streams that have lost their ring go before new requests, the longest silent first. An accepted prompt of up to 2,048 tokens gives way to them for 12 s at most. A stage's [partner has its pages](../docs/operate.md#losing-a-worker), so the stall is short.
+With no partner it is up to 5 s and 1.3 times the work of the rows that the ring held, and no stream ends `stalled` meanwhile.
+
 ## The floods on too few cores
 
-[On twelve quiet cores](../docs/overload.md) every aim was met. This is one run, with the cluster and its clients on three cores of a shared machine. All 1,062 outputs were exact. Misses are in bold.
+[On twelve quiet cores](#the-floods-on-twelve-cores) every aim was met. This is one run, with the cluster and its clients on three cores of a shared machine. All 1,062 outputs were exact. Misses are in bold.
 
 | | aim | twice the capacity | four times |
 |---|---|---|---|
@@ -99,3 +137,22 @@ Forgetting the tags whenever nobody waits gives 0.56. Also letting shorter promp
 | requests of quiet and new tenants that were not served | 0 | 0 of 22 | **1** of 18 |
 | longest gap, s | 3.5 | **7.1** | **5.3** |
 | first token's p99, and the longest, s | 15; 27 | **21**; **32** | 12.3; 21 |
+
+## The floods on twelve cores
+
+The toy, slowed to 6 requests a second, is flooded under `--max-queue-s 10`, and a stage is killed in each flood.
+
+```sh
+python -m experiments.overload.stage_lost --gateways 3
+```
+
+This is one run with one gateway and one with three, each on twelve cores of its own. All 2,622 outputs were exact. [On three busy cores](#the-floods-on-too-few-cores) most aims were missed.
+
+| one gateway, and three | aim | twice the capacity | four times |
+|---|---|---|---|
+| share of the ring's tokens a second, after the first 30 s | 0.9 | 1.01, 1.01 | 1.00, 1.00 |
+| errors after a 200 | 0 | 0, 0 | 0, 0 |
+| requests of quiet and new tenants that were not served | 0 | 0, 0 | 0, 0 |
+| longest gap, s | 3.5 | 3.39, 3.15 | 3.47, 3.10 |
+| first token's p99, s | 15 | 10.3, 10.4 | 10.7, 13.2 |
+| longest wait for a first token, s | 27 | 16.1, 23.8 | 16.8, 23.5 |

@@ -14,3 +14,23 @@ Before, it compared its flags and files with its own disk, and so took a restore
 
 `tests/agent/test_operations.py` holds random histories to that rule, with the real commands, state folders and files.
 It found that a recipe could name a gateway's own copy of a file, which that gateway later deleted.
+
+## The rules in 0.7
+
+[The manual](../docs/operate.md#settings) has what a user needs. These are the finer points.
+
+A command changes all that it names, or nothing. It returns once most gateways have the change on disk, and running nodes have had a second to take it up.
+A request that is already stalled may outlast a lower `stall-s` by up to 25 s.
+
+A setting that workers start with replaces the model by itself, and is refused while that model has another change under way. With one ring, if the new KV cache might not hold every open stream, they finish first, and new requests wait.
+
+If one command also names a setting that needs no restart, that waits for the restart. So raise `stall-s` for that pause in a command of its own.
+
+| a flag of `relay serve` | at its next start |
+|---|---|
+| No command has ever set it | The flag holds. |
+| A command has set it, and `relay serve` had been given this value before that | The setting stays as it is, and the terminal says so. Use the command to change it. |
+| A command has set it, but this value is newer | The flag holds. |
+
+Leaving a flag out counts as giving its default, and a path is the same however it is spelt. A changed flag sets only itself, except that a new MODEL comes with the flags that belong to a model, such as `--chat-template`.
+The cluster remembers the values, so flags take effect once that gateway has [caught up](../docs/operate.md#catching-up).

@@ -1,7 +1,7 @@
 # Forming fed its own overload
 
 **168 rings form in 56 to 97 s on 32 cores, with a quarter of the changes of plan, and an idle gateway takes 0.29 cores where it took 0.54.** Those gains are of all this version's work on cells together.
-The run of 25,000 streams for 11 minutes has not been made, and `python -m tools scale churn` has not passed.
+The run of 25,000 streams for 11 minutes had not been made, and `python -m tools scale churn` had not passed. [A later entry](fifty-thousand-streams.md) has the larger runs.
 
 ## The problem
 

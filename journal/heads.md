@@ -3,7 +3,7 @@
 **A model's own MTP head, an EAGLE-3 head and a small sibling all draft through one path, with no training.** They run on
 the backend's ordinary layers, and draft the same tokens as llama.cpp's. With a hit rate *planted* at 0.75, a model of
 Llama 8B's shape runs over three times as fast as without speculation for one stream: [the
-table](../docs/drafters.md#what-a-head-gives-a-large-model) has the ratios, and [another entry](planted-grid.md) every run. No trained head could be had, so none has been run.
+table](benchmark-runs.md#planted-heads) has the ratios, and [another entry](planted-grid.md) every run. No trained head could be had, so none has been run.
 
 **The problem.** With no training, SmolLM2 gained 1.2 to 1.3 times when it answered questions. Distilling lifts that, but
 would cost an 8B 230 core-hours. Current models ship with a trained drafter, which Relay could not load. Such a head reads

@@ -86,7 +86,7 @@ Smaller runs on six cores collapsed three times, and taught us about the rig mor
 
 ## Six runs on 32 cores
 
-All had 168 rings and 14 gateways. [The manual](../docs/scale.md#figures) has the last two in full.
+All had 168 rings and 14 gateways. [The manual](scale-runs.md#figures) has the last two in full.
 
 | | what had changed | what happened |
 |---|---|---|

@@ -49,6 +49,33 @@ about double the total. These are Relay's own kernels, over 4,608 tokens (`exper
 | 1.7B, prose, 4,352 tokens | | | 0.0026 (0.0027) |
 | 1.7B, code, likewise | | | 0.0019 (0.0020) |
 
+## Keys with large biases or gains
+
+A head has one scale, so Qwen2.5's biases, which are reported to reach hundreds, [left no bits for the rest](bugs/w1700-an-8-bit-cache-was-advised-for-biased-keys.md).
+Two steps now come before the rounding. Both follow from a layer's vectors and a row's position, and a model with neither biases nor norms of keys skips them.
+
+- **A key loses its centre:** the mean of its rotated bias over its segment of 512 positions. A segment has a softmax of its own, so the centre's score is
+  added to that segment's largest, in floats, as segments are merged. That is one dot product for 512 keys.
+- **Each pair of dimensions is multiplied by a power of two,** and the query's is divided by it, as in SmoothQuant. That evens out a query's bias, and a norm's gains.
+
+This is the error of a random layer's output after 2,000 tokens, against the 16-bit cache. Four of a head's 64 dimensions are made larger. With none it is 4 to 6%.
+
+| times larger in queries, in keys | before | after | start-up's estimate of a score's error |
+|---|---|---|---|
+| biases that RoPE turns slowly: 1, 100 | 14% | 3.9% | 0.02 |
+| 10, 100 | 28% | 3.0% | 0.02 |
+| 30, 400 | 119% | 5.1% | 0.04 |
+| gains: 1/50, 50 | 17% | 3.0% | |
+| biases that it turns fast: 5, 10 | 2.0% | 1.8% | 0.06 |
+| 10, 20 | 5.6% | 5.2% | 0.17: **refused** |
+| 30, 400 | 59% | 59% | 8.7: **refused** |
+
+A bias that turns many times within a segment has no mean to take out. Start-up estimates what is left, and refuses the option above 0.1.
+On Gemma 3 270M in Q4_K_M, whose keys have gains, the KL over 768 tokens fell from 0.0050 to 0.0042 on prose, and from 0.0055 to 0.0050 on code.
+
+Two designs were counted, and not built. One constant for the whole context needs nothing added back, but over 32,000 positions even Qwen2.5's ninth slowest pair
+turns by a fifth of a radian. The exact bias at every position, in floats, would cost more than the 16-bit cache does.
+
 ## Speed
 
 Milliseconds of CPU time a layer, with the 1.7B's heads, on one thread of a Xeon Ice Lake whose other cores were busy. AVX2 is its tiles on that
@@ -73,5 +100,5 @@ core may share its units with another, which would halve that. Scores are 25% of
 - Tiles of 3, 5 or 6 queries, and prefetching into the second-level cache, gained nothing beyond the noise.
 - Bounding keys' lengths, as [the weights' type](int8.md) does, would let AVX2 add scores in 16 bits too. By count that is a tenth of its instructions.
   It was not built: it takes over a bit from the keys that one large dimension dominates, which are the hard case.
-- **No model with large outliers in its keys could be had,** such as Qwen2.5, nor a trained one with latent attention. Measure the KL of such a model first: on random heads, [large biases did spoil attention](bugs/w1700-an-8-bit-cache-was-advised-for-biased-keys.md).
+- **No model with large outliers in its keys could be had,** such as Qwen2.5, nor a trained one with latent attention. So the limit above is a judgement.
 - ARM runs the portable tiles, and AMX is not used.

@@ -76,6 +76,17 @@ SmolLM2-1.7B on four stages with the cities' delays, and speculation off. Chats 
 
 Both were still working off the first prompts, so a gain in rows shows more than in proportion. The later code has this release's other changes too. No request failed. Two answers on the Xeon were checked, and equalled the unsplit model's.
 
+With [later kernels](small-steps.md), the EPYC ran the 300 streams again, for 40 s from 60 s. No request failed, and all twelve answers that were checked equalled the unsplit model's.
+
+| | 0.6, `q8_0` | `int8` weights and cache |
+|---|---|---|
+| Tokens a second, in all | 133, 103, 116 | 437, 468, 541 |
+| The median stream's | 0.65, 0.45, 0.62 | 1.53, 1.61, 1.83 |
+| Twelve layers of 64 rows, ms | 145, 141, 140 | 82, 80, 79 |
+| Of one row | 14.5, 12.7, 14.2 | 17.0, 12.2, 11.0 |
+
+**That is 4 times the tokens, but 1.8 times the rows a second.** Only the new code had worked off its first prompts by the end.
+
 ## AMX
 
 `int8` uses it from 8 rows, and Q8_0 and Q4_K from 32, with the same bits. A worker asks Linux for it, and compares each tile with portable code as it is made. If either fails, it uses VNNI.

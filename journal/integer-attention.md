@@ -18,7 +18,7 @@ with nothing to widen first. The whole difficulty is that the sum must never ove
 - **A value is scaled by its largest element,** and that scale is multiplied into its attention weight. **A segment's weights are
   then scaled to add up to 32,000,** so their sum with the values fits too.
 - A slot depends on no other, so pages, draft trees and the prefix cache are unchanged. Each head has 8 more bytes a slot.
-- A NaN or an infinity gets into the scale, so [the guard](../docs/safety.md) still sees it.
+- A NaN or an infinity gets into the scale, so [the guard](../docs/guarantees.md#bad-hardware-and-hostile-callers) still sees it.
 
 A pair of integers is a word, as a float is, so one tile generator serves both. `tests/model/specification.py` has the plain version.
 

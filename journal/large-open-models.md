@@ -2,7 +2,7 @@
 
 **gpt-oss, GLM, MiniMax, DeepSeek and Kimi are options of the one layer, and only latent attention needed a new mixer.** That mixer is
 the ordinary attention kernel with one wide key head, so pages, trees, the prefix cache and failover needed no change. Every family is
-level with llama.cpp for one stream and faster for batches and prompts ([figures](../docs/models.md#their-speed)). None has met trained weights.
+level with llama.cpp for one stream and faster for batches and prompts ([figures](model-runs.md#the-large-open-models)). None has met trained weights.
 
 The models that people split across machines are mixtures of experts of 100B and more, and Relay loaded none of the leading ones.
 

@@ -30,6 +30,21 @@ Counting the links too ([F4](bugs/f4-hard-stream-pays.md#three-draws-that-still-
 A rest is hard to end, since the allowance grows only as streams outlive what was expected of them, or as new ones come. So a drafter that gains under
 a fifth may spend its funds on starting, and then gain those streams nothing.
 
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#when-speculation-stops) has what a user needs. These are the finer points.
+
+The price goes by what a draft should gain. The *speculation budget* (`ring/drafting/speculation_budget.py`) goes by what happened. A right draft saves its stream the time by
+which it left before its verdict came. Everything that speculation does costs every stream some time: draft rows, the drafter's passes and its
+reading, taps, grammars' masks and the trees' own work. Each stream also brings an allowance, 2% of its expected life, and up to as much again for a drafter that has proved good. When the average stream's
+savings and allowance are spent, speculation *pauses*: no drafts, no noting, no taps and no trees, until the allowance has grown again.
+Whatever the others have saved, it also pauses before the slowest streams have lost 4% of their whole answers' time, and their loans.
+
+`relay status` names the one thing that holds each ring's drafts back most, which its JSON has as `draft_limit` (`ring/drafting/draft_limit.py`). It is the first of these that applies:
+`off` or `fixed_depth`, by `--speculation`; `ledger_rests`, if the speculation budget has paused it; `ledger_funds`, if the last step had room for more drafts than that budget would pay for; `links` that are behind;
+a `takeover` of another ring's streams; or the largest part of the price, which is the slowdown guard's charge (`floor`), waiting `prompts`, the `load`, the `links` or a new ring's `slow_start`.
+It is `none` if the price is under 0.05, or no stream wants drafts.
+
 ## Making the two work together
 
 Each guard passed its own tests, and together they failed five. The cases are in `tests/simulator/test_speculation_budget.py` and `tests/simulator/floor.py`.

@@ -78,6 +78,30 @@ back up to two seconds, so a stage that was slow *only* under load collected a l
 evicted after a few. A test that we had written for this case caught it. Proof now begins two seconds after the load has
 gone.
 
+## The rules in 0.7
+
+[The manual](../docs/operate.md#losing-a-worker) has what a user needs. These are the finer points.
+
+**A stage is a straggler** if it is three times as slow as the stages that computed the same rows, allowing for what each measured when it joined.
+That holds for the first and last stages too. The last is judged without its sampling and grammars, unless a twin shows what those should take. With a twin,
+it must also be three times as slow as that stage of the twin, or ten times if the pair is crowded and there is no spare. A stage that keeps pausing is one too, if it answers pings three times as late as any other has in the last 10 s.
+Stages that are slow by turns are all kept, and a full ring's pings are not judged. A spare is fit if it has loaded the layers, has [the memory](page-store.md#the-rules-in-07), and
+was not three times as slow as the straggler when each joined.
+
+**A path is slow** if the neighbour's twin or a spare in its city answers far sooner, or with neither, if a round trip takes far more than half a second.
+So a slow route between two whole cities replaces nothing where both have a spare, and nor does a link that the ring's own rows fill, or a longer route from a gateway to a later stage.
+A gateway's route to the first stage counts from three trips.
+
+**A repair that did not help is not repeated.** Nothing puts off the first.
+
+| after | then |
+|---|---|
+| A stage lost its place for a silence, and was heard again within 3 s | Silences must last 0.5 s longer to count. That doubles with each such false alarm, up to 2.5 s, but only for workers that have lately paused; for a link, it stops at 1 s. A quiet minute ends it. A worker that is killed closes its links, and is not waited for. |
+| The same | Its stage goes home only when it has not paused for 10 s, or for 40 s if this has happened before. |
+| A straggler was replaced | Its stage does not go home to it for 5 minutes, then 20, then an hour, unless it restarts. If the replacement straggles too, it is kept until 20 s have passed, the next for 80 s, and so on. |
+
+A lost stage still goes to any worker at all. Any gateway may mend a ring, but only the elected one moves a later stage that works.
+
 ## Left undone
 
 - A ring with no twin does not notice a slow path between two of its workers, or a slow processor in its last stage.

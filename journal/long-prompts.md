@@ -2,7 +2,7 @@
 
 **A long prompt travels in chunks of its own, which clock themselves, and which a stage runs a layer at a time.** Ordinary steps go
 between the layers. Prompts are read one after another, in an order that is fair between tenants.
-[The benchmarks](../docs/benchmarks.md#agents-prompts) have the figures.
+[The benchmarks](benchmark-runs.md#agents-prompts) have the figures.
 
 ## Where the missing half went
 
@@ -50,6 +50,18 @@ if the backend says that it would then hit. Otherwise, on a recurrent model, lik
 **Keeping a whole reply alive.** A stream has empty chunks. A reply that is not streamed has only its status line, which cannot be
 taken back. An interim `102` would keep the status open, but Python's `http.client` takes it for the final one. So Relay waits until a lost
 ring would have been reported, and then sends 200 and blank lines.
+
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#one-token-round-the-ring) has what a user needs. These are the finer points.
+
+A prompt that would take a stage more than a quarter of a second goes round the ring in *chunks*, each a batch of its own.
+
+- **They take turns** (`ring/scheduling/long_prompts.py`). One prompt is read at a time, in the order of weighted fair queueing
+  between tenants. When its turn comes it looks in the prefix cache again, so a shared prefix is computed once.
+- **They clock themselves.** A few more chunks are in flight than there are stages, and each that comes back lets another go.
+- **Everything else overtakes them** (`ring/lanes.py`). A stage runs a chunk a layer at a time, with ordinary steps in
+  between, so a stream's token waits for one layer at each stage.
 
 ## What lost
 

@@ -180,6 +180,57 @@ about 140. On real packets, our first two pairs were from the overloaded machine
 five later pairs are [above](#results). The transport knows a full link's capacity, and should one day tell the
 scheduler.
 
+## The rules in 0.7
+
+[The manual](../docs/deploy.md#the-network) has what a user needs. These are the finer points.
+
+A link begins as a TCP connection with mutual TLS. Over it the dialer sends two fresh keys, and from then on messages
+travel in UDP datagrams, encrypted with AES-GCM. Each batch is followed by Reed-Solomon parity, so a lost packet is rebuilt
+where it was missed, and costs no round trip.
+
+| when | the link |
+|---|---|
+| Packets are lost | adds parity: on a full ring, about 1% with no loss, 4% at 0.1%, 9% at 1% and 21% at 5%. Loss in bursts gets more. Every message gets at least one parity packet, so an idle link shows up to 100%. What parity cannot mend is sent again. |
+| It is full | backs off, and shares with TCP. The first stage stops drafting, and holds prompts back so that committed tokens go first. On a [very thin line](thin-links.md) it sends no parity, and keeps as little as two packets in flight. If a path narrows to that under seconds of batches, they are dropped, and the ring sends again what it still needs. |
+| Messages are queued | sends heartbeats, plans and the verifier's answers first, then batches and prompts. KV cache pages for a twin ring go last, and also yield to other links' traffic. |
+| The MTU is small | finds it by probing, from 1,228 bytes to jumbo frames. It needs no ICMP, and nothing is fragmented. |
+| UDP is blocked, or stops | uses its TCP connection within about half a second, loses no message, and returns when UDP does. |
+| An end's address changes | follows it: each end sends to wherever the newest authentic packet came from. |
+| The path is cut, far slower, or was never there | takes [another](other-paths.md#the-rules-in-07). |
+
+On TCP, Relay asks for BBR, and gets it where the kernel offers it to ordinary users. Links use TCP alone with
+`--tcp-only`, through an HTTP proxy, and on systems other than Linux. They are then slow if packets are lost. etcd, and
+the model's files on their way to a joiner, always use TCP; no token waits for either. In a pool of more than 24
+workers, gateways' links to them are TCP too, but for some to first stages, because [idle datagram links are
+dear](many-machines.md).
+
+A full ring of the toy sends about 50 Mbit/s on each hop, before parity. One link carries 400 Mbit/s on less than half a
+core at each end.
+
+It also names each pair that is forwarded or cannot talk, and each worker whose clock is over a minute off. It names a closed port too, even while that machine's own connections carry its links. A forwarded link shows the figures of its first hop, and the whole round trip.
+
+Loss is over the last few seconds, and the counts are since the link connected. Lost packets are harmless; *blocks
+resent* are the repairs that took a round trip. For each link with `TCP` in the second column, a line
+below says why: usually a firewall drops UDP. The live page shows the same figures, and so does `/metrics`, by `source` and `target`: `relay:link_round_trip_seconds`,
+`relay:link_loss_ratio`, `relay:link_packet_bytes`, and the counters `relay:link_data_packets`,
+`relay:link_parity_packets`, `relay:link_lost_packets` and `relay:link_resent_blocks`.
+
+A link asks for 8 MB of socket buffer, and gets `net.core.rmem_max` at most. If a link of several hundred Mbit/s shows
+loss that the path does not have, raising that saves some parity.
+
+### Trying it on one machine
+
+```sh
+relay up --profile lossy                                    # harbourline, with 1% of packets lost
+relay up --profile harbourline,loss_percent=1,loss_burst=4  # any profile takes changes
+relay up --profile harbourline,mtu_bytes=1000               # too small for our datagrams, so TCP takes over
+sudo .venv/bin/relay bench --packets --profile lossy        # on real packets, between network namespaces
+```
+
+The emulator drops real datagrams. For a TCP stream it only models loss, as a round trip's wait. So measure whatever
+concerns loss or congestion with `--packets`, where the kernel's own TCP and UDP meet 1,500-byte packets and a 50 ms
+buffer.
+
 ## Not done
 
 - A TCP handshake and TLS still open each link, so loss can delay a new link, though no longer a batch. A lost SYN is

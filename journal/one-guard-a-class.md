@@ -48,7 +48,7 @@ A first stage used to answer a job that failed its checks by dropping the gatewa
 streams. It now refuses that job.
 
 For causes that we have not met, the gateway finds the request by experiment (`gateway/isolation.py`;
-[what users see](../docs/safety.md#requests-that-kill-a-stage)). Counting failures is not enough: a prompt that takes a
+[what users see](safety.md#requests-that-kill-a-stage)). Counting failures is not enough: a prompt that takes a
 minute meets all four failures of a rolling restart. So a suspect is guilty only if the ring works without it, and fails
 again with it. Three guesses were wrong, and the simulator or a second reading showed each:
 
@@ -119,7 +119,7 @@ from 1970, which is simpler than renewing those that a fast clock made.
 ## What a peer can cost is bounded by its role
 
 There are three places to pass: the door of every port (`transport/door.py`), the kind of a frame, which is read from its
-first bytes before anything is decoded (`wire.kind_of`), and the guard before etcd. [The bounds](../docs/safety.md#nodes-that-lie)
+first bytes before anything is decoded (`wire.kind_of`), and the guard before etcd. [The bounds](safety.md#bounds-on-peers)
 are in the documents. Under the test's attack a stage's peak memory grew by 1,100 MB before, and by under 50 MB now.
 
 - A limit on each frame's stated length would be simpler, but a greeting and a large batch can share a block, and the

@@ -60,6 +60,33 @@ tunnel would be wrong for a laptop on an unrelated VPN, so it keeps its default 
 A `serve` for one machine used to open three ports to the network. It now keeps them on loopback, and so must be given `--advertise` before
 another machine can join. Both its start-up and `relay token` say so.
 
+## WireGuard and Prometheus
+
+[The manual](../docs/deploy.md#behind-nat) has what a user needs. These are the finer points.
+
+Without `--advertise`, `serve` lists the addresses that it has in tunnels. An MTU of 1,280 is enough for datagrams, and
+`relay status` shows `UDP, 1252 B`. With plain WireGuard and one machine that has a public address, each of the others needs only this:
+
+```ini
+[Interface]
+PrivateKey = ITS_OWN
+Address = 10.9.0.2/24
+
+[Peer]
+PublicKey = THE_HUBS
+Endpoint = hub.example.org:51820
+AllowedIPs = 10.9.0.0/24
+PersistentKeepalive = 25
+```
+
+The hub lists each as a peer, and forwards on that interface. Every hop then goes by way of it, so make neighbours in the ring each
+other's peers where you can. `experiments/operators/wireguard.sh` runs such a ring between network namespaces. Tailscale was not tried.
+
+[`deploy/prometheus.yaml`](../deploy/prometheus.yaml) scrapes the gateways and loads [`deploy/alerts.yaml`](../deploy/alerts.yaml),
+which has the warning signs for [each promise](../docs/guarantees.md). Import [`deploy/dashboard.json`](../deploy/dashboard.json) into Grafana.
+`python -m experiments.operators.dashboard` runs every query in a real Prometheus, and takes a stage away to see the alerts
+fire. Grafana itself was not run.
+
 ## Tests on two cores
 
 `make test` took 40 minutes on two cores. Most of that was random faults, sweeps, and tests that each start a cluster. Those 710 are

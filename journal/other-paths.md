@@ -51,6 +51,14 @@ varied from 412 to 579 tokens a second. [A later run](audits/paths-0.7.md) kept 
 
 **A sound link** sends no probe. Batches of 94 kB cost both ends together 1.39 to 2.04 ms of processor time before, and 1.69 to 1.91 ms after, in four alternating runs.
 
+**After moves became trials,** one run each under 300 streams had gaps of 1.6 s (cut), 1.5 (one way), 1.1 (flapping) and 0.8 (address), and lost no speed on cores that were full.
+Two neighbours that only dial had 0.57 of their speed with 8 streams and **1.26** with 20. With 1% loss it was 0.60 and 1.43. So 10 s before a fault is too short a baseline for so few streams, and those runs settle nothing about speed.
+
+**With a baseline on each side,** 20 streams on three crowded cores kept 0.95 under 1% loss, and **0.58** when two neighbours only dialled. On six cores that was 0.81 over 30 s, and 0.86 in the last ten. Each is one run. Two more, on four cores each, kept 0.85 and 0.86, and under loss 1.00 and 0.98.
+On six cores the hop first went by Sydney for 16 s. The fault also kills open trunks, which the kernel takes seconds to notice, and a nearer forwarder must then be sound for 10 s. After that the trip was 200 ms, as on direct links.
+
+**Under `--tcp-only`** a link was plain frames on a stream, so a cut cost 7 s. Links that carry tokens now keep their blocks there too, and move as any do: 1.0 s under eight streams. The price is a receipt for each read, which was not timed.
+
 ## Forwarding or reordering
 
 | | forwarding | another order of cities |
@@ -84,11 +92,37 @@ None of these was run here. They are judged from their documents, and from [our 
 - A link left a forwarder as soon as a much quicker way answered first. At a heal, that took it straight back to a path that might flap. A way is now given its own usual round trip.
 - Only direct ways had to prove themselves before a return. But the way to a forwarder in the peer's city is the same path, so now all must.
 - That wait also kept a link on a far slower path for 20 s, after an earlier cut. It no longer applies to leaving the direct way.
+- A link that a call had opened stayed on trunks for good. When an overloaded gateway was slow to answer, hundreds did, and forwarding fed the overload. One that was wanted as plain TCP is now dialled again, and replaced.
 - A new link reported its first hop's round trip as its own: 44 ms for 160.
+
+## The rules in 0.7
+
+[The manual](../docs/deploy.md#the-network) has what a user needs. These are the finer points.
+
+Two workers, or a worker and a gateway, talk if either can dial the other, or if both reach a third. Every node keeps idle connections to
+six workers that can be dialled, taken from each site in turn, and to gateways where there are fewer. Those forward for it.
+The link keeps its own keys, so a forwarder can neither read nor alter what it carries.
+
+| when | the link |
+|---|---|
+| Its path is cut, both ways or one | moves to the quickest forwarder in about 0.6 s, and loses no message. It may take 3 s more if every way has just been slow. |
+| Its round trip is over 0.3 s, and 1.5 times a forwarder's | moves within 4 s. |
+| Its path is so thin that messages queue | moves likewise. |
+| The other way turns out as slow, as when all of a city's links are thin | goes back, and stays for two minutes unless its path is cut. |
+| Its path has been sound again for 10 s | goes back, with no gap. That wait doubles, up to 5 minutes, each time the path fails within a minute. |
+| Only one end can dial | is carried by a connection that that end makes. |
+| Neither can | stays forwarded. Relay does not punch through NAT. |
+| A worker's date is far ahead | opens all the same, since certificates are judged by its gateway's date. |
+
+With the toy under 300 streams and no spares, a cut or flapping link or a new address left a longest gap of 0.8 to 1.6 s (`python -m experiments.wan_faults "link-*" address`,
+on four cores of a Xeon Ice Lake). Speed then follows the longer trip. With all of a city's links at 0.25 Mbit/s, eight streams made 14 to 25 tokens a second, after a gap of 10 to 20 s, and 12 under `--tcp-only` (`thin-city --streams 8`).
+
+Links that carry tokens move under `--tcp-only` too. Others that are on TCP alone are opened again by another path, after 5 s of silence. Traffic crosses at most one forwarder.
+Fronts, etcd, and an agent's calls to its gateway are not forwarded, and a gateway whose address changes is not followed.
 
 ## Not done
 
-- One forwarder at most. Links on TCP alone do not move, and are opened again after 5 s.
+- One forwarder at most. A gateway's links to later stages in a large pool, and those that copy pages, are plain TCP. They do not move, and are opened again after 5 s.
 - Six workers forward for a whole pool. Many pairs behind NAT would load those, and a forwarder is chosen by its round trip, not by how busy it is.
-- The simulator models the ways (`tools/simulator/network.py`), as it does parity, from seed 20,000,000 on. The real code is tested on sockets.
+- The simulator models the ways (`tools/simulator/network.py`), as it does parity, from seed 20,000,000 on. From 40,000,000 on it has long and thin routes and new addresses too, beside rings that shrink. It fetches no layers and has no dates, so full disks and clocks are left to real processes. The real code is tested on sockets.
 - Fronts, etcd and the agents' calls are not forwarded. A gateway's own new address is not followed, and a gateway whose date is far ahead refuses every certificate.

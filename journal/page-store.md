@@ -3,7 +3,7 @@
 **The choice.** Behind each stage's prefix cache there is one store (`store/`). It writes committed pages to the stage's
 disk, a file for each, and sends them to the twin or spare that would take over. A stream whose pages are on disk waits
 outside the queue while every stage loads its own at once. Eight agents on a 30B now stall for 4.5 s when a stage
-loses power, and 26 s when its worker restarts, where both took 300 ([the figures](../docs/failover.md#stored-pages)).
+loses power, and 26 s when its worker restarts, where both took 300 ([the figures](#the-rules-in-07)).
 
 **The problem.** On a 30B's shape, eight agents with 12,000 tokens each stalled for 300 s when one worker restarted,
 because its stage computed 96,000 rows again. A restarted cluster forgot every conversation. Twins already copied
@@ -166,6 +166,60 @@ stream as if it had to be computed, which fills a ring's window. So it placed th
 
 Sixteen, as new prompts get, was not tried. A stage loads one text at a time anyway, and streams that are not yet placed can still
 go to another ring. The first stream now waits 16 s, where it waited 11 and 14, so the margin is thin. Most of that is the worker's start.
+
+## The rules in 0.7
+
+[The manual](../docs/operate.md#stored-pages) has what a user needs. These are the finer points.
+
+A long context is computed once. Each stage writes its committed pages to the folder `kv-cache` in its state folder, and
+so does its partner. A stream whose pages have left
+memory waits while every stage loads its own, and other streams go on meanwhile. That covers a restarted worker, a
+restarted cluster, and a conversation that was evicted. Recurrent states and sliding windows are stored too.
+
+| | |
+|---|---|
+| What is kept | The disk gets texts that take the slowest stage over 150 ms. The partner's memory gets every page. |
+| How fast | Even a full ring gives the disk up to 32 MiB a second, and the link 64. One with time to spare adds up to 128. A spare gives its disk a twentieth of a core. |
+| How much | `--kv-disk-gb` on each machine, 20 by default; `relay up` divides it among its workers. The least recently used go first. 2 GiB of the disk, or a tenth if that is less, is left free. `--kv-disk-gb 0` writes none, and deletes those that are there. |
+| How long | 24 hours from a page's last use, or from its copying to a new spare within five minutes of that. Only a running worker deletes them. You may delete the folder at any time. |
+| Who can read them | Relay's user, and only by knowing the tenant and the text, from which each file's key is derived. A spare sees its stage's pages as the stage does. |
+| A damaged or torn file | Fails its check, and is deleted. The text is computed again from there. So is one stored by other layers, other weights or another version of the backend. |
+| A slow or full disk | No step waits for it. A load is given up once it falls behind computing, at the dearest stage's pace and in the time that other streams leave: after 2 s the first time, and then after 0.1 s and a trip, which the other stages' pages usually win back. Pages that find no room are not stored. |
+
+A worker that has just started reads its pages at once, without waiting to list them. Accepted drafts are stored within 256 tokens of their
+commit and the drafts then in flight, or when their stream ends.
+Files are synced as they are written, so a power cut loses only those under way. A new partner is
+offered the open streams' pages, and those of the last 64 long texts that are still in memory. Watch
+`relay:stage_stored_bytes` and `relay:stage_loading_requests`.
+
+These are from four virtual machines of 8 cores and a spare, with `harbourline`'s delays, 0.1% loss and 1,500-byte packets,
+between `e7a0684` and `e9da9af`. The model has Qwen3-30B-A3B's shape, prompts have 12,000 tokens, and speculation is off. Each is one run.
+
+| | `0eb620f` | now | bound |
+|---|---|---|---|
+| Eight agents' longest stall, when Perth's machine falls silent and loses power | 300 s | 4.5 s | 20 s |
+| when its worker is killed | 310 s | 3.7 s | 30 s |
+| and there is no spare, so that it restarts | | 26.0 s; the first is back in 16 | 30 s |
+| and it has no pages either | | 245 s; the first is back in 39 | 256 s, which is 1.3 times its work |
+| A next turn's first token, after every machine was killed and its disk's cache dropped | as a cold prompt | 7.3 s, where warm is 4.8 | 5 s more than warm |
+| after 570 of its 808 pages had left memory | as a cold prompt | 6.1 s, where warm is 5.1 | likewise |
+
+No stream failed, and no other stage was replaced. The stage's own work, 197 s, was timed in an earlier run on the same machine.
+[The benchmarks](../docs/performance.md#agents-prompts) say which outputs were checked. After a real power cut, all 7,831 of a stage's files had their full size.
+A restarted ring comes back warm, after failovers too.
+With several rings, a turn [goes to the one that has its pages](../docs/architecture.md#choosing-a-ring).
+Once one of a ring's machines is back, a late one is waited for, for 5 s from when the ring could do without it,
+unless its stage's spare is there with the pages.
+
+Storing costs a warm turn nothing that shows. Four turns took 21.1 and 20.7 s to their first tokens, between 23.9 and 21.3 with `--kv-disk-gb 0`.
+`steady`'s texts are too short to be stored. Storing them cost it 3%.
+
+```sh
+python -m experiments.large_models.agents crowd URL --fault COMMAND --record out.jsonl
+python -m experiments.large_models.agents turn URL --between COMMAND --record out.jsonl
+python -m experiments.large_models.agents turn URL --turns 4
+relay bench --speculation adaptive --kv-disk-gb 0    # and without that flag
+```
 
 ## What is left
 

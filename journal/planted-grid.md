@@ -1,7 +1,7 @@
 # Measuring the heads
 
 **At a planted hit rate of 0.75, all three drafters meet their targets at 1, 8 and 32 streams.** The floor of 0.95 fails in three other
-cases. SmolLM2 is still slower than at `0eb620f` on questions and at 300 streams. [Drafters](../docs/drafters.md#what-a-head-gives-a-large-model)
+cases. SmolLM2 is still slower than at `0eb620f` on questions and at 300 streams. [Drafters](benchmark-runs.md#planted-heads)
 has the ratios and commands; this entry has the method and every run.
 
 ## Which off?

@@ -90,6 +90,84 @@ None failed in the 16 seeds that strike no stage. In the other 16, which do, 145
 - A spare that becomes a stage of the last ring just as it is posted away still leaves, once that ring has run dry. It is open, as [H541](bugs/h541-stage-lost-in-a-change.md).
 - A gateway that missed the last `relay serve` of 0.4, and is upgraded after the rest, makes a pool of its older spec. That pool retires at once, but unposted workers may restart on the way. I only read this in the code. It is mended: [H542](bugs/h542-old-disk-restarts-every-worker.md).
 
+## The rules in 0.7
+
+[The manual](../docs/operate.md#changing-models) has what a user needs. These are the finer points.
+
+A new model inherits the settings that suit any model, such as `--speculation`. A replacement also keeps the names, `--stages`, `--rings`, `--sites` and `--standby`.
+Give `--draft-model`, `--chat-template`, `--quantize`, `--kv-cache-dtype` and `--max-model-len` again if it needs them. `--drafter` and `--override-generation-config` are only for `relay serve`, and are kept if the weights are the same.
+The command names any of these that shaped the last model's answers, and that the new one lacks.
+
+### What a replacement does
+
+A *pool* is one model with one layout, its machines and its planner. `relay status --json` gives each worker's `pool`.
+
+1. The command checks the model, and that some machines can hold it. If not, it says why, and nothing changes.
+2. Every gateway that is up fetches the files. One with a full disk holds the change up, and `relay model list` names it.
+3. Machines for one ring move to the new pool: spares if they suffice, or else a twin or another ring, whose streams go to the rings that stay. If there are spares for more of the rings that `--rings` asks for, those move too.
+4. Once those rings serve, new requests go to them. So if you have many rings and few spares, choose a quiet hour.
+5. Open streams finish on the old pool, for up to an hour. No stream gets two models' tokens. Spares move on at once, and each ring when its last stream ends. One stays for a stream that may outgrow the new pool's KV cache.
+6. The remaining machines move, and every machine deletes its copy of the old files. Packed layers stay in `~/.cache/relay` until unused for 14 days.
+
+The change is recorded on most gateways before it begins, and any of them carries it forward. So the command, or any machine, may die meanwhile.
+Give the same command again to go on watching it.
+
+**With machines for only one ring,** `replace` says what downtime to expect, and asks; `--yes` answers for a script. The workers first fetch the tokenizer and the drafter. Then open streams finish, the workers restart, and new requests wait meanwhile, for up to `--stall-s`.
+A stream that a limit has slowed is computed at full speed, and its client gets the rest afterwards. The wait covers the restart of a coordinator or a worker. After ten minutes the workers begin to leave, and finish only the streams that are on the ring.
+Once the pause has passed `--stall-s`, new requests get a 503.
+If the tokens stay the same, as with another drafter, and the KV cache holds as long a context, open streams pause too, and go on afterwards.
+
+**A change is given up,** and its machines go back, if:
+
+| | after |
+|---|---|
+| A worker keeps dying in the new pool | Its fifth start |
+| Its machines are lost, and no others are free | 2 to 3 minutes |
+| A machine cannot fetch the tokenizer or the drafter, and no other is free. The old model serves meanwhile. | 7 minutes |
+| A file changes or goes before every gateway has fetched it | Seconds |
+| Its stages have loaded, and it does not serve | 3 minutes |
+| The only gateway with its files is away | 10 minutes |
+
+Spares are short during a change: the new ring has none for about ten seconds after the switch, and the old one may have none from step 3 on.
+If a ring then loses a stage, new requests and its streams wait for a machine, for up to `--stall-s`.
+If the new ring is still loading 25 s later, the old one takes a machine back.
+
+### Several models
+
+- A request's `model` chooses. One with none gets the oldest model.
+- `add` takes spares, and any ring or twin beyond the first that neither `--rings` nor `--standby` asked for. It takes machines for one ring. For more, run `relay config set rings=N --model NAME`.
+- Machines that join, and those of a removed model, go to the oldest model. A model that loses its only ring takes another's spare after about 15 s, and computes its KV cache again.
+- Every gateway holds every model. Any worker may come to run any of them, so models are not kept secret from each other's machines.
+- The rings' metrics have the label `pool` while a gateway has several.
+- The last model cannot be removed, and there may be 64.
+
+### Running `relay serve` again
+
+With another model or layout it asks for a replacement, and accepts any downtime. That machine's API opens once the new model has its names, or after two minutes.
+If too few machines can hold the new one, the terminal says so, the old one is served, and the change goes ahead when enough have joined. To withdraw it, run the earlier command, or `relay model cancel`.
+
+[A command outranks the flags](flags-and-commands.md#the-rules-in-07), so a reboot does not undo `relay model replace`, `remove` or `cancel`, and a replaced model's files may be deleted.
+If the only gateway has lost the files of every model that it serves, it does not start, and says what to do.
+
+### Your files
+
+Each gateway keeps its own copy of a model's template, tokenizer and config, so editing yours does nothing to a running cluster.
+To serve an edit, run `relay model replace`. If no command has chosen the model, starting `relay serve` again does it too.
+
+- **Weights** are too large to copy, and a GGUF file counts as weights throughout. Leave them where they were given. If they change or go, that gateway fetches them from another, if there is one. So with several gateways, new weights in the old place need `relay model replace`: a restart cannot tell them from damage.
+- **To move a model,** copy it, run `relay model replace NAME NEW_PLACE` with the model's own flags, such as `--chat-template`, and delete the old one.
+- **A draft model** may go at any time. The cluster then does without it.
+
+### Over HTTP
+
+| | body | |
+|---|---|---|
+| `GET /admin/models` | | Every pool: `pool`, `names`, `state`, `model`, `stages`, `machines`, and in `detail` what it waits for |
+| `GET /admin/models/POOL` | | One, even if it has ended. `is_settled` says that every gateway and front follows its `state`. |
+| `POST /admin/models` | `name`, `model`, and any of `stages`, `draft_model`, `chat_template`, `quantize`, `kv_cache_dtype`, `max_model_len` | Adds |
+| `POST /admin/models/replace` | The same, and `allow_downtime` | |
+| `POST /admin/models/remove`, `/cancel` | `name` | |
+
 ## A lead: a disk of 0.3 returns
 
 In one of two runs of `audit.py from-03 --seed 6501`, a gateway that came back on its disk of 0.3 made every worker restart twice, and seven streams ended `unavailable` (P6). One run on `df50ad1e` kept P6.

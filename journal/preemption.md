@@ -24,6 +24,22 @@ for this: to them a preempted sequence simply ends, and its successor is a new o
   so only a count that ignores sharing is safe on every stage. This wastes room when many agents have one long system
   prompt.
 
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#one-token-round-the-ring) has what a user needs. These are the finer points.
+
+A sequence is granted pages a little ahead of its text, whatever its `max_tokens` (`ring/scheduling/kv_budget.py`). When they run
+out, the newest sequence of the tenant that holds the most is *preempted*: it waits, and is recomputed, with the same
+tokens (`vllm:num_preemptions`). A new request preempts too, if that tenant holds a quarter more than its own then
+would. Otherwise it waits. A request that an empty ring could not hold gets a 400. A shared prefix is counted once
+for each sequence, though it is stored once. One tenant's stored pages can evict another's.
+
+A request that has waited 5 s for pages claims them (`ring/scheduling/page_waiters.py`), the oldest first. While it is waiting for other large requests to end,
+small ones still pass it. Once only smaller or later ones are in its way, nothing else starts, and after 4 s those are preempted. It then keeps its pages
+for at least 8 s from its first token. A tenant that already holds as much as it is waiting for holds up only its own requests.
+
+A prompt that takes over 3 s to prefill lends the pages that it has yet to reach. Much smaller requests of up to 2,048 tokens start in them, and may be preempted when it needs them back.
+
 ## Under attack
 
 On the toy, on a busy machine, `python -m tools attack fresh-prompts cache-hog many-streams --seconds 10` has one tenant try three

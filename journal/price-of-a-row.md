@@ -65,7 +65,7 @@ The median stream made 2.09 tokens a second off and 3.32 on, which is 1.59, and 
 ## What bounds it
 
 - **The first stage.** A sibling's row costs half of a stage's, where its weights say a third, and its pass half of a step. On a full ring of chats that is more than the reading that a chain spares.
-  Its norms, roundings and cache writes run on one thread below 113 rows. Sharing them sooner took 15 to 25% off a pass in one run, and was not timed on the toy ([the patch](patches/sibling-threads.patch)).
+  Its norms, roundings and cache writes run on one thread below 113 rows. Sharing them sooner took 15 to 25% off a pass in one run, and has since been done.
 - **Python** is 11% of the first stage at 64 streams, against 3% with speculation off, and 2 to 3% of the others. It is spread thin: no function has a twentieth of it.
 - **An uneven split trades the floor for the gain.** Layers 4/7/7/6 gave 2.16 at 64 streams, but 0.93 at 300, of which 0.95 with no drafts at all.
 - **First tokens.** The slowest came 0.1 to 0.8 s later than off's, often past the bound of 1.25 times or 250 ms. Faster streams also send more prompts, and each figure is the worst of 15 to 130.
@@ -103,7 +103,7 @@ With a step's and a row's costs added, as these runs show them, and more noise, 
 | 150 chats, a Zen 5's costs | 1.01, **0.91** | 1.19, 0.97 | 1.24, 0.99 |
 
 With both, the toy's median is within 1% of what it was before this entry's work in `steady`, `storm` and `lan`, and 2% lower at eight streams. Allowing more misses in a row changed nothing. Room for 1.2 rows lowered the slowest of 220 streams from 0.93 to 0.91.
-**Neither change is in the code yet.** [The patch](patches/drafter-credit.patch) has both. It gained 1.27 to 1.30 [on real machines](eight-machines.md), but lengthened agents' slowest first token in virtual time, from 3.1 s to 5.2.
+[A later entry](guards-that-lend.md) replaced both changes. They gained 1.27 to 1.30 [on real machines](eight-machines.md), but lengthened agents' slowest first token in virtual time, from 3.1 s to 5.2.
 
 **On a ring that is busy but not full, the slowest 1% made 0.91 to 0.94 of off over 40 s** in those simulations, at 120 to 300 streams. At 150 streams, 0.02 of that remains with no drafts, from the uneven split and Python.
 The guard's slack is for a whole answer, of which 40 s is under half. `python -m tests.simulator.floor 7000:7120`, which compares whole answers, missed in none of its 120 cases.

@@ -27,4 +27,4 @@ the activations do, so a stage is mirrored only within its own city.
 
 **A caution about figures.** This project began from a report that a fixed window with repair trips made decoding "40%
 slower". That report's own figures are 15 against 17 tokens a second, which is 12%. We trusted neither, and [rebuilt
-that design](../docs/speculation-limits.md) to measure it.
+that design](three-failures.md) to measure it.

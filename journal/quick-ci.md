@@ -70,3 +70,58 @@ Three tests had to fail on given seeds, for T10, T11 and F9, so a harmless chang
 
 The first run failed one test, which sends `relay up` a SIGHUP and waits for it to end. It fits a run under `nohup`, where a process and its children
 ignore that signal. A script's `&` does the same to SIGINT, so `.ci/run` keeps the tests in the foreground.
+
+## When it had grown to 31 to 34 minutes
+
+**CI is bound by processor time, so only less work shortens it.** The changes below should save a fifth of the long lane.
+That is an estimate from samples on five cores of a busy Xeon Ice Lake. The whole was not timed for this entry.
+
+With 10,350 tests, the set-up took 4 minutes, the quick lane 2.5 and the long lane 25.5, which is 49,000 core-seconds.
+
+| bound | estimate | from |
+|---|---|---|
+| The untimed lane's processor time | 18,000 s | 120 of its 2,300 shorter tests, and the seeds' own times |
+| The cluster lane's | 8,000 to 15,000 s | 56 of its 1,130 tests, and 10 of its slowest, which take 1.5 cores each |
+| Both, over 32 cores | 14 to 17 minutes | A simulated run takes about 1.4 times as long on a busy machine, which would make it 20 to 24 |
+| The cluster lane over its 12 processes | 12 minutes | The same 56 |
+| The longest test | 10 minutes | Its 627 s were at the lowest priority |
+
+The slowest tests are not as expensive as they look. Ten hybrid seeds took 398 s in CI and need 100 s of processor time: they start first, beside the busiest clusters.
+
+| change | before | after |
+|---|---|---|
+| Tiles are kept on disk: processor time to import and warm a worker, twice each in turn | 4.8 and 4.4 s | 2.8 and 2.6 s |
+| and the first case of `test_layers_of_mixed_types_have_the_specified_bits` for a processor, in each test process | 13 to 23 s | Under 1 s, once any process has compiled them |
+| A simulated disk keeps its size, where each write added up its files: fair shares with prompts of 2,100 tokens | 127 s | 29 s |
+| The wheel, the linters and a first collection run while the kernels compile | They loaded the tests. A first collection takes 36 s in each process | Mostly in idle time. Later collections take 21 s |
+| The durations of 100 more tests are listed or corrected | | Not timed |
+
+A tile's file is named for its key, its processor, LLVM's version and a digest of the sources that it is made from. A key that left out one of a tile's parameters
+would load the wrong code. AMX's tiles hold an address, so they are not kept.
+
+What did not help, or was left:
+
+- **Another interpreter.** Debian's and conda-forge's optimised builds ran a small loop up to twice as fast, and the simulator no faster. Nor did huge pages.
+- **The garbage collector** is still 2% of the simulator's tests.
+- **Other hot spots.** Profiles of about 200 tests showed only the disk's. Numba's dispatch of `forward` takes 40 µs a call, and going round it would give up its check of types.
+- **The kernels' compiling** takes 160 s on one core. Half is LLVM optimising the same code again in `_finish_layer`, `_advance`, `_advance_slices` and `forward`, each of which needs the last.
+- **A marker to keep a fixture's cases in one process** would have saved 115 s in all.
+
+### A run was not a function of its seed
+
+Comparing interpreters gave different digests for one seed. A worker wrote to its coordinators in the order of a set of strings, so a run in which it had dialled several
+depended on the hash seed. That is fixed, and has a test. In case another such set remains, `make` fixes the hash seed of the tests' own processes.
+
+### Two tests that failed by chance
+
+**`relay up` died of SIGSEGV as it exited.** The emulator's event loop ran on a daemon thread that nobody ended, and woke every 0.1 s. Python takes about 50 ms to finalize.
+If uvloop woke after that and before the process had gone, it asked for an interpreter that no longer existed. A preloaded library that slept 0.25 s at exit
+made it crash in two runs of two, and in none of two once the thread was joined.
+
+**A lost stage seemed to concern no stream,** in `tools scale`. Our first guess was that the hollow hosts were signalled too far apart, but a second between them changed nothing.
+Stopping one host for a second did show it: a spare took over a first stage, and the run then looked for that ring's streams on the machine that it had chosen earlier.
+It now asks the hosts for their rings at the moment of the loss.
+
+**The fuzzing of `/completion` timed out,** in a later run. The other routes' bodies are limited to two tokens, and this one's were not. By default it writes until the context is full,
+so single requests could write about 8,000 tokens, against a limit of 120 s on busy cores. The test took about 300 s, and the other routes' under 20. It is now limited as they are,
+and another test fills the context from a long prompt. The fuzzing also drew a request with a schema and no seed, which got the documented 500, `invalid_output`, by chance. That one code is now allowed.

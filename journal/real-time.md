@@ -8,7 +8,7 @@ of that gap named, and then removed.
 when its inputs were ready, its output waits on a timer outside the computing thread, the KV cache's memory is touched
 before it is needed, and each thread takes whole rows of a small model. The scheduler's policy has hardly changed: we
 tried eleven more ideas for it, and none gained more than 1.3%. With [a better drafter](sparse-drafter.md), `steady` went from
-13.95 to 15.24 tokens a second, or [from 2.75 to 2.96 times off](../docs/benchmarks.md). That is still short of 3.
+13.95 to 15.24 tokens a second, or [from 2.75 to 2.96 times off](../docs/performance.md). That is still short of 3.
 
 ## The account, before
 

@@ -14,7 +14,7 @@ all models, and takes 14 µs a row. It reads only the request's own rows, so it 
 another.
 
 With 8 streams it gives **2.0 to 3.0 times off on SmolLM2, and 2.4 to 4.2 on Gemma**: [the
-table](../docs/drafters.md#what-it-gives) has every run.
+table](benchmark-runs.md#a-distilled-drafter) has every run.
 
 ## What was compared
 

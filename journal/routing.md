@@ -1,7 +1,7 @@
 # Routing by cost
 
 **Conclusion.** A gateway prices a request on every ring, in seconds, and takes the cheapest. It remembers nothing, and asks the four rings that a conversation hashes to what they hold.
-With real processes, later turns compute 1.07 rows for each new token, where they computed 4.73, and streams are no slower. [The manual](../docs/routing.md) has the rules and the commands.
+With real processes, later turns compute 1.07 rows for each new token, where they computed 4.73, and streams are no slower. [The rules](#the-rules-in-07) and the commands are below.
 
 **The problem.** [The first router](#before-load-first-then-prefix) dropped every ring that was 5% over the mean load before it looked at the prefix. A context of 100,000 tokens counts as 49 streams, so one agent too many
 excluded a ring. With four rings, 15 of 80 later turns left their pages, and one waited 52 s. Its table of prefixes held 256 such conversations, and each turn sent 143 KB of keys to every ring.
@@ -45,6 +45,49 @@ With all four, and twice the conversations (`--conversations 8 --seed 1`), it ga
   The run of 1,000 was not repeated, and was ended after ten later turns each.
 
 The weights were set by reasoning, and were not swept. The mix of short requests below was not replayed under this router.
+
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#choosing-a-ring) has what a user needs. These are the finer points.
+
+### Which ring
+
+A gateway prices a request on each ring, in seconds, and takes the cheapest (`placement/router.py`):
+
+| | |
+|---|---|
+| Prefill | Of what the ring lacks. It counts five times, since it slows every stream there. |
+| Queue | The other prompts that are waiting there. |
+| Answer | At the speed that the ring's trip, its cost for a row, its streams and their contexts allow. So a slow ring gets fewer streams, and none while fast ones are idle. |
+| Pages | A wait, if its KV cache is full. |
+
+So a conversation moves only if that is quicker, and a popular prefix spreads as its rings fill. If its own ring cannot start a turn yet and another can, the turn waits for as long as its
+pages would save, but only for part of `--max-queue-s`.
+
+### Finding the pages
+
+A gateway remembers no conversation, so all choose alike, and a restart loses nothing. A prompt hashes to an order of the rings, by its tenant and its first page, and by its *opening*:
+a chat's messages before the first reply, or another prompt's first 256 tokens. The first four rings are asked how much of it they have, in memory or on disk, with about 1 KB each.
+
+- A prompt is asked about if it has 32 tokens. A chat's first turn needs 512, or must take longer than a trip to compute. That costs a round trip. A silent ring is awaited for as long as the missing tokens would take, from 0.25 to 3 s.
+  If what may be a later turn is then found nowhere, silent rings and those under repair get five times that long, up to 10 s.
+- More rings are asked, three times as many in each round, if most have the opening, or if 256 tokens are missing for each ring asked (64, for a chat's later turn whose opening none has). That finds a conversation after rings have been added, or after a failover moved it.
+  A shorter one may then be computed again.
+
+### How much a ring keeps
+
+Its KV cache is as large as its smallest stage's memory allows, or `--kv-cache-tokens` if that is less. Ended conversations fill it, and the least recently used go first. They take more than 256 MB only while
+15% of the machine's memory, and of the container's, is available. They do not give it back, so set `--memory-gb` or `--kv-cache-tokens` if a worker should leave more. What leaves memory comes back from [the disk](page-store.md#the-rules-in-07).
+
+All the workers of `relay up` are on one machine. Together their caches get a fifth of its memory, and each at least 1.2 million tokens if that fits in the whole.
+
+### Figures
+
+| `python -m experiments.conversations.` | | |
+|---|---|---|
+| `real` | Four rings, two gateways, 16 conversations of 25,000 tokens from uneven tenants; 22 cores of an EPYC | Later turns compute 1.07 rows for each new token. The median stream has 0.93 to 1.05 of its speed under even loads (`--even`). |
+| `virtual` | 1,000 conversations of 100,000 tokens on 34 hollow rings, in virtual time | 99.2% of later turns' input is cached. No turn sends other rings more than 37 KB. |
+| `gateway_cost TEMPLATE` | 800 new tokens on 100,000, in 200 messages under GLM-4.6's template; three cores of a busy machine | 68 to 80 ms of the gateway's processor time a turn, and up to 174 beside two loaded clusters. The target is 50. |
 
 ## Before: load first, then prefix
 

@@ -1,7 +1,7 @@
 # A drafter learns from the model's chats with itself
 
 **`relay distill` now has a chat model write both sides of its conversations,** with tool calls and their results among them. On questions that it never saw, SmolLM2-135M's drafter
-went from **0.31 to 0.48** on chat and from 0.51 to 0.66 on code, in 20 minutes on four busy cores. A draft takes half as long. The aim was 0.50 on eight cores, which has not been run.
+went from **0.31 to 0.48** on chat and from 0.51 to 0.66 on code, in 20 minutes on four busy cores. A draft takes half as long. On eight cores it [hits 0.51](#eight-cores-and-a-3b).
 
 **The problem.** It learned from continuations of Python's library, and reported 0.70 on more of the same. On chat it hit 0.31, where retrieval hits 0.23.
 
@@ -48,7 +48,7 @@ We had expected more cross-entropy, or EAGLE's loss on the state, to help when d
 Muon by blocks matters most for a wide model: whole matrices of the 1.7B's drafter took most of a step of 40 s.
 
 **One block wins a short run, and probably loses a long one.** The prototype's two blocks beat our run by 0.02 in the same time, though its texts and trainer differed too. So the recipe takes
-two where there is a core-second for each 800 weights: from 110 core-minutes for the 135M. It also samples for 60% of the time now. Neither has been run at that length.
+two only where there is a core-second for each 400 weights: from 220 core-minutes for the 135M. It also samples for 60% of the time now.
 
 ## The cost of a draft
 
@@ -69,6 +69,22 @@ sibling, which hits 0.67, costs three. Which is faster on a ring was not measure
 
 That run's batches held 7 to 16 samples, so each step went on reading 1.7 GB of weights, and a slow batch made the next one small. The first batch is now full if there is time for one, and later ones do not shrink.
 
+## Eight cores, and a 3B
+
+`relay distill --minutes 20` on 8 cores of a Zen 4, of which up to 17% was stolen, sampled 1.8 million tokens and took 21.2 minutes. The recipe then chose two blocks.
+One block was afterwards trained on the same samples, for the same share of the time. Each is one run, on the 100 answers above.
+
+| | chat | code | edits |
+|---|---|---|---|
+| two blocks | 0.506 | 0.696 | 0.813 |
+| **one block** | **0.513** | 0.700 | 0.807 |
+
+So two blocks had not yet overtaken one, and a draft costs more with them. The command now takes one at this length. Whether two ever win has not been shown.
+
+What most texts of a batch begin with is now run once. That is a third of the rows of a sample of SmolLM3-3B's, and the gain was not timed alone.
+In 18 minutes on two cores of a busy Xeon (Ice Lake), the 3B wrote 46,900 tokens. Its drafter hit **0.34** on 1,379 tokens of its own unseen chats, and retrieval 0.14. It reached 0.58 on what it studied, so it lacks samples.
+Its gain on a ring is not known: our one attempt shared three cores with tests, and we stopped it.
+
 ## What is left
 
-Sampling is bound by reading the KV cache, and each sample computes its system prompt again. SmolLM3's is about 250 tokens, so sharing those pages would save a third.
+Sampling is bound by reading the KV cache.

@@ -15,7 +15,7 @@ old one did. Its hit rate is 0.023 higher, and in virtual time the main job goes
 
 The hit rates are from `python -m experiments.drafters.hit_rates steady`, on 100 requests. The speeds are the median
 request's, with the real model and drafter in virtual time (`python -m experiments.drafters.on_a_ring`, one
-deterministic run each; sustained is `--streams 900 --concurrency 300`). [The benchmarks](../docs/benchmarks.md) have
+deterministic run each; sustained is `--streams 900 --concurrency 300`). [The benchmarks](../docs/performance.md) have
 real processes. The weights are from one command, from scratch: `relay distill --out FILE --minutes 55 --cores 12`. On
 an overloaded machine it sampled 7.4 million tokens in 9 minutes, and trained for 44.
 

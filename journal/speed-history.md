@@ -1,6 +1,6 @@
 # How the speed-up grew, and never fell below speculation off
 
-*This is the record of earlier versions' benchmarks. [Benchmarks](../docs/benchmarks.md) has the current figures.*
+*This is the record of earlier versions' benchmarks. [Benchmarks](../docs/performance.md) has the current figures.*
 
 **The problem.** A speed-up is easy to flatter. The baseline can be slow, the text can be repetitive, and a design tuned
 for one network can lose on another. We promise that speculation is never below 0.95 of the speed without it.
@@ -25,7 +25,7 @@ with the first were driven and judged by a separate client that shares no code w
 | `6640881` | The same drafter, with on and off measured on one machine. | 2.72 |
 | `2e91f39` | [The fixes since 0.3.0](cost-of-mending.md), which made 2.69 beside it. | 2.63 |
 | `d828b63` | [Warm spares, a fair queue and fronts](cost-of-0.5.md), on 18 cores, where 0.4 made 2.56. | 2.45 |
-| `3dfbe7d1` | [Sockets that work while the layers run](sharing-the-interpreter.md). These are [the current figures](../docs/benchmarks.md). | 2.73 |
+| `3dfbe7d1` | [Sockets that work while the layers run](sharing-the-interpreter.md). These are [the current figures](../docs/performance.md). | 2.73 |
 
 ## The first version, `9dc64cc`
 

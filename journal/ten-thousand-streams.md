@@ -93,7 +93,7 @@ This was on paper, for 340 rings and 160 gateways. [Hollow workers](hollow-worke
    them. Gateways' gossip is also all to all.
 3. **Every worker watches every plan,** and a transaction holds 96: see [the
    planner](planning.md#what-would-break-first).
-4. **Spare capacity.** A lost city costs 30 s at any size, unless rings have [twins](../docs/failover.md) in other cities.
+4. **Spare capacity.** A lost city costs 30 s at any size, unless rings have [twins](../docs/operate.md#losing-a-worker) in other cities.
 
 How it got this far is in the journal: [156 idle machines](many-machines.md), [the pacing of
 recovery](pacing-recovery.md) and [routing agents](routing.md#agents-on-34-rings).

@@ -43,7 +43,7 @@ Tuned in virtual time on a generated `steady`, with 200 other streams. Each cell
 Power 1 maximises weighted tokens, and I expected it to do. But the heavy streams top out near 20.5 tokens a second, from 17.0: the drafter has no more right guesses to sell.
 Past a power of 2, the ratio grows only because the others slow down. Discounting the queues gained nothing there, and would delay prompts.
 
-[The guide](../docs/tenants.md#weights) has the figures on the benchmark's own `steady`, which was not tuned on. The aim was 1.3 while the others keep 0.9. It is met with 5 and 20 heavy streams.
+[The guide](corner-cases.md#weights) has the figures on the benchmark's own `steady`, which was not tuned on. The aim was 1.3 while the others keep 0.9. It is met with 5 and 20 heavy streams.
 With 10 and 50 the ratio is 1.24, since those requests are 5% harder than the rest; with 50 and 100 the others keep 0.897 and 0.877. Against the same requests unweighted, the gain is 1.28 to 1.31 throughout.
 At a weight of 1,000 the others keep 0.70 to 0.86, and the slowest 1% still have 1.5 times the speed of speculation off.
 

@@ -1,8 +1,9 @@
 # A link sends what its path can carry
 
 **On a line of 0.25 Mbit/s, frames now fill 0.54 to 0.93 of it, where they filled 0.31 to 0.91, and its overflow falls from up to 85% to under 9%.**
-A link that sees a full path over eight rounds shrinks its window to as little as two packets, and sends no parity.
-On real packets, eight streams of the toy went from 0.3 tokens a second to 19 to 26 once the backlog had drained. `--tcp-only` gives 21 to 28.
+A link that sees a full path for a second shrinks its window to as little as two packets, and sends no parity.
+On real packets, eight streams of the toy went from 0.3 tokens a second to 19 to 26 once the backlog had drained. `--tcp-only` gave 21 to 28.
+With all of a city's links thin they make 25, and 12 under `--tcp-only`.
 
 ## The problem
 
@@ -32,10 +33,33 @@ which called for parity, which added to the loss. The window also never fell und
 
 The row that stays at 0.54 has its eight streams in step, so the line idles for the rest of each trip.
 
+## One mechanism, and a city whose links are all thin
+
+Those steps left four ideas of a thin link in `congestion.py`, and a thin city still did worse than under TCP ([T1724](bugs/t1724-every-way-is-thin.md)).
+Now `ThinPath` alone judges. Two spans of 0.5 s running that overflow, or have a long queue, while the path delivers little, make it thin. It then gets no parity, and after an overflow a window of what it has just delivered, evenly paced.
+In virtual time that carries what the four rules did: 0.81 to 0.92 of the line in the rows above, and 0.53 in the one whose streams are in step.
+
+Real packets showed that the window had been the least of it. `python -m experiments.wan_faults thin-city --streams 8 --hold-s 50` has a buffer of 50 ms, which is two packets. Each row is one run, on four cores of a Xeon Ice Lake at a load of 40 to 80.
+
+| | longest gap | tokens a second, in the second half |
+|---|---|---|
+| `--tcp-only` | 6.9 s | 12 |
+| `ThinPath`, slower probes for datagrams, and moves on trial | 9.7 s | 7 |
+| and a link that is held back leaves | The ring shrank twice | |
+| and light links stay, and a stale backlog is dropped | 9.8 s | 25 |
+
+- **Probes.** A link that had given datagrams up sent 1,200 bytes every 25 ms to find them again: one and a half times the line. Now it is every 0.1 s, or 0.5 s while its frames get through another way.
+- **Trials.** A link that fills its way makes that look slow. So it compares a new way with that way's own round trip when idle. If the slowness came along, it goes back for two minutes.
+- **A wrong guess.** With a short queue the link's probes came back in time, so it stayed on one thin hop beside a wide forwarder, at 24 tokens a second. Its backlog was in its own outbox, which now counts.
+- **Light links** lost half of their heartbeats to the full buffer, and moved every second or two, with probes and handshakes. They now stay while anything arrives, and keep to datagrams.
+- **The backlog** was most of the loss. Eight streams had a megabyte of drafts in flight, which takes the line half a minute. A link that is 3 s behind, with 3 s more to go, is now dropped and dialled again. The ring already recovers from lost batches.
+
+The last two went in together, so neither's gain is known alone. The line could carry about 50 rows a second.
+
 ## What is left
 
-When a busy link narrows, it has about a megabyte of drafts in flight, which takes 15 to 35 s to pass. TCP has the same backlog: its longest gap was 17 s, and ours 13 to 25 s.
-Means over the last 40 s of a minute depend on that, and so on how fast the ring had been: 21.0, 19.5 and 10.3 tokens a second on three versions of this change, and 24.9 and 14.2 for `--tcp-only`.
-These ran on a loaded Xeon (Ice Lake). Dropping stale drafts from a link would end that. Where a third city has a better path, the link is now forwarded instead.
+The first stage still sends bursts of 50 to 80 kB into the line now and then, which makes gaps of 2 to 3 s. In one run, at a load of 80, the ring was still slow two minutes after the heal, with links that were wide again. We did not find why.
 
-A light link behind somebody else's queue of over 45 ms also goes without parity, so there a lost packet costs a round trip.
+A link that has failed a trial stays for its two minutes, even if only its own hop is thin by then. Links on TCP alone have no window of their own, and drop no backlog.
+
+A light link behind somebody else's queue of over 45 ms goes without parity, so there a lost packet costs a round trip.

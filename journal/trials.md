@@ -34,6 +34,17 @@ Traps that we met:
 
 The bound is 64 tokens, and not the 256 that we first planned: at two tokens a second that is half of `--stall-s`.
 
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#output-under-a-schema) has what a user needs. These are the finer points.
+
+The last stage draws a token freely, and the grammar *reviews* it (`grammar/trials.py`). The draw stands if the text can still become valid. Otherwise the best *canonical*
+token, as `json.dumps` would go on, replaces it, or the request fails, by its position alone (`grammar/guards.py`). The offsets of replaced tokens travel to the client with the tokens, as `steered`.
+A token that may yet be taken back, as in an optional key or just after a value, is *tentative*. Every stage runs it, but the first stage
+holds it back from the gateway (`ring/trial.py`). If it is taken back, the sequence starts again from its committed tokens, with that draw refused.
+
+Regexes and most Lark and GBNF grammars mask the draw instead. The first stage follows a grammar too, but only to draft better (`speculation/tree/grammar_guide.py`).
+
 ## Drafts with no mask
 
 With masks, 57% of the toy's tokens were forced and certain, and the drafter drew only among allowed tokens. Neither holds now. These are the median stream's

@@ -88,7 +88,7 @@ evening out sent streams *to* it. A hedge now marks that ring as shaky.
 
 ## Real processes, and separate machines
 
-[Losing machines](../docs/failover.md#measurements) has the present figures. Two earlier rounds taught us something.
+[The last section](#the-drills-of-07) has the present figures. Two earlier rounds taught us something.
 
 **Three clusters do not fit on 32 cores.** Our first table was run that way, at 8 to 10 tokens a second instead of 14,
 and most of its gaps were 1.0 to 1.24 s. We blamed the admission of 150 streams at once, each of which hashes and
@@ -123,6 +123,54 @@ twin lacked.
   stage at once, and would save about 0.1 s there, but says nothing of a pause or a cut.
 - One stream that stalls while its ring answers the others is not hedged. It waits for its deadline.
 - Nothing keeps a pair's load within what one ring can hold.
+
+## The rules in 0.7
+
+[The manual](../docs/operate.md#losing-a-worker) has what a user needs. These are the finer points.
+
+| | |
+|---|---|
+| `relay serve` | Makes a lone ring's spares its twin, once every stage has had one as large, and at least a third as quick, for 10 s. Three alike rings and their spares become two pairs. If either of a pair then loses a worker and has no spare, the rest of it are spares again. Once the other has been over 40% full for 10 s, they serve as a short ring instead. Neither ring then has partners. When a machine joins in the lost one's city, the short ring hands its streams over, and becomes the twin again. |
+| `--rings N`, and `relay up` | Spares stay spares. Choose this if the streams of both rings would not fit in one's KV cache. |
+| `--standby` | Every ring has a twin, and a broken one waits for its worker. |
+
+```
+gateway ──> ring 0:  Sydney ──> Melbourne ──> Perth ──> Brisbane
+   │                    ↕           ↕           ↕          ↕      committed pages
+   └──────> ring 1:  Sydney ──> Melbourne ──> Perth ──> Brisbane
+```
+
+When a ring stops answering and a stream on it is overdue, the gateway *hedges*: it places the stream on the twin as
+well. Whichever ring gives the next token keeps it. Nobody has to find out what broke, and etcd is not asked. A silence may be a hiccup, so the gateway first waits
+for as long as the hedges would take the twin, up to 0.5 s. It does not wait if a stage has closed its link. A full twin gets hedges only then, or after 2 s of silence.
+One stream that is a trip late while its ring answers others is hedged too. Once the ring is repaired and refilled, its share of the streams moves back.
+
+| what happens | with a twin | without |
+|---|---|---|
+| A stage dies, pauses or is cut off | Streams go on on the twin, after a gap of about 1 s. A spare takes the stage after about 3.5 s. | A spare takes the stage after about 1 s. |
+| It can send, but hears nothing | As if it had died: it stops answering the gateways' pings. After 10 s its word against its neighbours counts for nothing. | Likewise. |
+| Its computing hangs | The same gap. The worker exits after 10 s, or if that is more, three times its longest step ever or ten times what its present rows and its draft model's should take, and is replaced. | Streams wait for that too. |
+| It is a [straggler](limping.md): alive, but far too slow | Its streams move after about 2 s. If it is still slow without them, it is replaced some 5 s later. | It is replaced after about 4 s, if a spare is fit for it. In a large cell, not while workers are joining or over a quarter of the rings are silent. |
+| The path between two workers is slow | The ring is kept free of streams, and one end of the path is replaced if there is a spare. That is from about twice the usual trip. | One end is replaced, from about three times the usual trip. |
+| A link between cities drops for a second | Streams wait for it. Nothing is replaced. | It may be taken for a dead stage, once. |
+| Most of the network drops | Streams wait. Nobody is blamed until it has been back for as long as it was out, 6.5 s at most, unless a stage is no longer registered and stays unheard for 20 s while some other worker is heard. | The same. |
+| A city is lost | Both rings take spares from other cities, and prefill again. With no spares they merge into one. | The ring takes a spare from another city. |
+| It comes back | After 10 s each ring in turn hands its streams to the other, and its stage goes home. | After 10 s the stage goes home, by a [planned move](partners.md#planned-moves). |
+| No spare can hold a lost stage | The ring waits while its twin serves. If neither does, as without a twin. | The ring [shrinks](../docs/operate.md#with-no-spare). |
+| etcd is down | Hedging goes on. Nothing is repaired until it is back. | A broken ring stays broken until then. |
+
+Those times are the toy's, as [measured below](#the-drills-of-07). For a slower model a gateway waits longer before it
+hedges: one trip, plus an honest step of every stage, which is longer while prompts are waiting.
+
+**Leave room.** One ring must be able to hold the streams of both, and until it has to, it holds the other's pages as
+prefix cache.
+Past its capacity, some wait their turn, ahead of new requests. Twins share streams by the speeds that they have measured over the last 10 s.
+If each has a slow machine and one is over 40% full, they exchange machines, so that one ring has the quick ones. That needs a gain of 30% that has lasted for 20 s. It costs every stream one gap, about as a lost stage does, once a minute at most.
+
+**Watch** `relay:hedges_total`, `relay:moves_total` and `relay:spare_ratio`, and the gateway's log line "rings with a
+straggler". A brief alarm is harmless. `relay:disagreements_total` counts the times that two rings gave
+different tokens for one stream. It should be zero for ever. If not, a machine is computing wrongly, and may have sent
+its twin bad pages: stop the workers of both rings, delete their `kv-cache` folders, and start them again.
 
 ## The drills of 0.4
 
@@ -222,3 +270,26 @@ Eight others failed then, and [are mended](bugs/h15-eight-seeds.md). The whole r
 
 After `deafen:0` and `deafen:2` the first stream was back in 1.3 and 2.0 s, and after killing those stages in 1.2 and 2.0
 (`python -m experiments.twins --no-standby`).
+
+## The drills of 0.7
+
+A *gap* is the time between two tokens at an HTTP client, and each figure is the longest in any stream. These are the toy model on `harbourline`, as real processes
+with one thread each. Every output was equal to the unsplit reference. [The section before](#the-drills-of-04) has the drills of other faults, and of separate machines.
+
+| | bound | three runs |
+|---|---|---|
+| A stage killed, paused or cut off under 300 streams, with a spare | 2.5 s | 1.9 to 2.3 s |
+| with a twin | 1.0 s | 0.89 to **1.05** s |
+| with a spare, at four times the capacity of `busy` | 3.5 s | 2.3 to 3.4 s, and once **3.7** |
+| All eight workers restarted by SIGTERM within a minute, with spares | 1.5 s | 1.39, **1.55** and **1.60** s |
+| its share of the throughput before | 0.9 | **0.63 to 0.67** |
+| `steady`'s median tokens a second with no spares; with spares; with those as a twin | | 8.2 to 8.4; 8.0 to 8.6; 12.0 to 12.1 |
+
+On [eight machines in four cities](eight-machines.md#sixteen-zen-4s), a stage was killed under 300 chats with SmolLM2-360M, padded to the 1.7B's cost. No request failed, the 16 tokens across the kill were exact in every stream, and the longest gap was **1.8 s**. The twin's other three served again after 19 s.
+
+The first command gives all but the flood, as four clusters side by side on 32 cores of an AMD EPYC. The flood ran on six cores of a busy machine.
+
+```sh
+experiments/twins/partners.sh
+python -m experiments.twins kill:2 pause:0 cut:1 --no-standby --threads 1 --profile busy --flood 50 --max-tokens 128 --max-queue-s 10 --limit-s 3.5
+```

@@ -1,6 +1,6 @@
 # Usage on three gateways
 
-*The pacing of threads has since given way to [a process for the accounts](accounts-process.md).*
+*The pacing of threads has since given way to [a process for the accounts](accounts-process.md), with which `churn` [passes](accounts-process.md#churn).*
 
 **A book's three holders follow from its name and the roster. They compare versions every four seconds, and `relay usage` has each book added up where it is.**
 That alone did not save etcd. The agent's threads must also give way to its event loop, and a slow gateway must not be taken for a lost one.

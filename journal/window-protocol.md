@@ -9,7 +9,7 @@ They must spend no trip on repair, and must never give a wrong token when a mess
 row's KV cache *slot* on every stage. Each row also names its parent's slot, so the rows in flight may form a tree. One
 sequence's rows in one step are a *window*. A reject starts a new numbering, an *epoch*, and the first window of the new
 epoch says which slots to keep. So the rollback travels with the corrected token, and costs no trip of its own. [The
-architecture](../docs/architecture.md#windows-in-flight-a-reject-and-its-rollback) has a timeline of this.
+architecture](../docs/architecture.md#a-reject-and-its-rollback) has a timeline of this.
 
 ## How a window addresses the KV cache
 
@@ -58,6 +58,15 @@ nothing.
 The message that a sequence has ended can be lost too, which would leak its pages for ever. So twice a second the first
 stage sends the list of live sequences. The list also bounds what a stage must remember in order to stop a late window
 from reopening a finished sequence.
+
+## The rules in 0.7
+
+[The manual](../docs/architecture.md#a-reject-and-its-rollback) has what a user needs. These are the finer points.
+
+A stage checks that a window starts where the sequence's KV cache ends, and so drops a repeated window and reports a missing one. To save work, the fence also rises as soon as a rollback enters the stage's queue (`ring/batch_queue.py`). The last stage skips rows that it already knows to be wrong; the stages before it cannot know.
+
+Rows enter the prefix cache only once they are in place. So a sequence with 256 out of place gets no more drafts until it has rolled back, and one
+that ends sends its last moves in an `Ending`.
 
 ## A wrong guess: bounding the step does not prevent convoys
 

@@ -17,6 +17,9 @@ pytest_plugins = ["tests.support.lanes"]
 
 # Before NumPy loads, or each test process starts a thread for every core.
 os.environ.update(NODE_ENVIRONMENT)
+# `make` fixes it for the tests' own processes. The programs that they start must agree without that.
+if "PYTEST_XDIST_WORKER" in os.environ:
+    os.environ.pop("PYTHONHASHSEED", None)
 
 # By default Hypothesis fails a test that is slow, as its first one on a busy machine can be.
 untimed = settings(deadline=None, suppress_health_check=[HealthCheck.too_slow])

@@ -1,1 +1,1 @@
-"""Three known failures of speculation, each before and after. See docs/speculation-limits.md."""
+"""Three known failures of speculation, each before and after. See journal/three-failures.md."""

@@ -25,7 +25,7 @@ from tools.scale.usage import Meter
 
 LAYOUT = Layout.of(rings=24, gateways=1)
 USUAL, SPARSE = Pace(tokens_at_once=2), Pace(tokens_at_once=6)  # With either, usage changes in each report.
-KINDS = ("core", "front", "helper")
+KINDS = ("core", "front", "helper", "accounts")
 TENANTS, RAMP_S, SETTLING_S, MEASURED_S = 1000, 12, 2, 8
 LONG_TOKENS, SHORT_TOKENS = 2000, 240
 

@@ -146,7 +146,7 @@ def _only_dots(code: Code, memory: Value) -> None:
 def time_limit() -> None:
     if not NATIVE.has("avx512vnni"):
         sys.exit("this needs a processor with AVX-512 VNNI")
-    dots = ctypes.CFUNCTYPE(None, ctypes.c_int64)(compile_tile(_only_dots, 1, NATIVE))
+    dots = ctypes.CFUNCTYPE(None, ctypes.c_int64)(compile_tile(_only_dots, 1, NATIVE, key=None))
     memory = rng.integers(256, size=64 * PEAK_CHAINS, dtype=np.uint8)
 
     def possible_operations(model: LayerRange, rows: int, held: int) -> float:

@@ -1,4 +1,4 @@
-"""Draws docs/plots/beside-llama-cpp.png from the table of runs in docs/models.md, which `compare` gave.
+"""Draws docs/plots/beside-llama-cpp.png from the table in journal/model-runs.md, which `compare` gave.
 
 python -m experiments.large_models.plot
 """
@@ -10,7 +10,7 @@ from statistics import median
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-DOCS = Path(__file__).parents[2] / "docs"
+ROOT = Path(__file__).parents[2]
 TABLE_HEADING = "| tokens a second |"
 CASES = ("1 stream", "8 streams", "32 streams", "prompt\nof 512", "prompt\nof 4,096")
 CAPTION = "Random Q4_K_M weights, eight VNNI cores, HTTP, no speculation. Bars are medians; dots are runs."
@@ -53,14 +53,14 @@ def draw_model(axes: Axes, model: str, servers: dict[str, Runs]) -> None:
 
 
 def main() -> None:
-    table = read_table((DOCS / "models.md").read_text())
+    table = read_table((ROOT / "journal/model-runs.md").read_text())
     figure = Figure(figsize=(11, 4.5), layout="constrained")
     figure.suptitle("Relay beside llama.cpp on one machine", fontweight="bold")
     figure.supxlabel(CAPTION, fontsize="small", color="0.35")
     for place, (model, servers) in enumerate(table.items(), 1):
         draw_model(figure.add_subplot(1, len(table), place), model, servers)
     figure.axes[0].legend(loc="upper left", frameon=False, fontsize="small")
-    figure.savefig(DOCS / "plots" / "beside-llama-cpp.png", dpi=120)
+    figure.savefig(ROOT / "docs/plots/beside-llama-cpp.png", dpi=120)
 
 
 if __name__ == "__main__":

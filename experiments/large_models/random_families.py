@@ -19,7 +19,7 @@ from experiments.large_models import random_gguf
 from experiments.large_models.random_gguf import DEVIATION, Tensor
 from relay.model.architectures import for_gguf
 from relay.model.config import OUTPUT, Config
-from relay.model.gguf_file import read_config
+from relay.model.gguf.file import read_config
 
 
 class Family(NamedTuple):
@@ -159,8 +159,9 @@ def main() -> None:
     chosen = parser.parse_args()
     family = FAMILIES[chosen.family]
     if chosen.layers:
-        dense = min(family.fields.get("leading_dense_block_count", 0), 1)
-        family.fields.update(block_count=chosen.layers, leading_dense_block_count=dense)
+        family.fields["block_count"] = chosen.layers
+        if "leading_dense_block_count" in family.fields:
+            family.fields["leading_dense_block_count"] = 1
     writer = gguf.GGUFWriter(chosen.out, family.architecture)
     for name, value in family.fields.items():
         kind = gguf.GGUFValueType.UINT32 if type(value) is int else gguf.GGUFValueType.get_type(value)

@@ -40,7 +40,9 @@ class Shape(NamedTuple):
 
 
 SHAPES = {
+    "llama-3b": Shape("llama", "llama-bpe", 28, 3072, 8192, 24, 8, 131072, 5e5),
     "llama-8b": Shape("llama", "llama-bpe", 32, 4096, 14336, 32, 8, 131072, 5e5),
+    "qwen3-14b": Shape("qwen3", "qwen2", 40, 5120, 17408, 40, 8, 40960, 1e6),
     "qwen3-30b-a3b": Shape("qwen3moe", "qwen2", 48, 2048, 768, 32, 4, 262144, 1e7, 128, 128, 8),
     "qwen3.6-35b-a3b": Shape("qwen35moe", "qwen35", 40, 2048, 512, 16, 2, 262144, 1e7, 256, 256, 8, 248320),
 }

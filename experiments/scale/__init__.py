@@ -5,5 +5,5 @@
     python -m experiments.scale judge FILE --out FOLDER --lost URL     # both on each client's machine
     python -m experiments.scale report FOLDER --steady 45:75 --fault stage=140 --fault city=205
 
-Whoever runs it brings the machines and the faults, and gathers the folders. See docs/scale.md.
+Whoever runs it brings the machines and the faults, and gathers the folders. See journal/scale-runs.md.
 """

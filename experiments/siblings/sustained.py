@@ -1,10 +1,11 @@
 """A sustained load on the 1.7B and its 135M in virtual time: production stages, and measured costs.
 
-    python -m experiments.siblings.sustained TRACES.npz chat:64:int8,agents:32:int8 '' \\
-        ring.drafting.speculation_budget.ALLOWANCE=100
+    python -m experiments.siblings.sustained TRACES chat:150:zen5,agents:32:avx2 '' \\
+        ring.drafting.slowdown_guard._CREDIT=0
 
-A case is JOB:STREAMS:MACHINE. When an answer ends, its stream asks again. An agent's prompt begins with its
-tenant's 4,000 tokens. An arm is as in `virtual`.
+TRACES is from `record_tasks`. A case is JOB:STREAMS:MACHINE[:SEED].
+When an answer ends, its stream asks again. An agent's prompt begins with its tenant's 4,000 tokens.
+An arm is as in `virtual`.
 """
 
 import heapq
@@ -18,6 +19,7 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from experiments.siblings.record_tasks import CONTEXTS
 from experiments.siblings.virtual import Clock, TimedRing
 from experiments.traced.backend import Played, PlayedDrafter
 from experiments.traced.record import Trace, read
@@ -41,37 +43,44 @@ HOPS_MS, LAYERS, SYSTEM_TOKENS = (22, 52, 62, 32), 6, 4000
 TENANTS = {"chat": 40, "agents": 4}
 RAMP_S, SETTLING_S, SECONDS = 50, 10, 60
 PYTHON = Cost(0.001, 25e-6)  # At each stage. The first takes twice that while it speculates.
-NOISE = 0.08  # Of a step's time.
+NOISE = 0.15  # Of a step's time.
 
 
 @dataclass
 class Machine:
-    """What a stage of six layers takes, on a quarter of 32 cores."""
+    """What a stage of six layers takes, in `int8` on eight cores."""
 
     fetch_s: float  # To read its weights.
     row_s: float  # To multiply a row by them.
     read_s: float  # To read a slot of a stream's KV cache...
     slot_s: float  # ...and for a row to attend to it.
-    shares_prefix: bool = False  # A step reads its tenant's system prompt only once.
-    split: int = 6666
+    split: int = 5766  # Off takes an even one.
     # The output matrix, and the 135M's layers and its readout: their fetch and their row, over the stage's.
-    sampler: tuple[float, float] = (0.28, 0.26)
+    sampler: tuple[float, float] = (0.2, 0.2)
     sibling: tuple[float, float] = (0.45, 0.38)
     readout: tuple[float, float] = (0.04, 0.045)
     sibling_cache: float = 0.47
 
     def products_s(self, rows: int, shares: tuple[float, float] = (1, 1)) -> float:
-        return math.hypot(shares[0] * self.fetch_s, shares[1] * rows * self.row_s)
+        return shares[0] * self.fetch_s + shares[1] * rows * self.row_s
 
     def attention_s(self, slots: float, rows: int) -> float:
         return slots * math.hypot(self.read_s, rows * self.slot_s)
 
 
 MACHINES = {
-    "q8": Machine(0.013, 0.00062, 1.5e-6, 0.15e-6),
-    "int8": Machine(0.012, 0.00038, 0.8e-6, 0.15e-6, shares_prefix=True),
-    "avx2": Machine(0.015, 0.00087, 0.95e-6, 0.25e-6, shares_prefix=True),
+    "zen5": Machine(0.009, 0.00031, 0.5e-6, 0.06e-6, sibling=(0.75, 0.42)),
+    "icelake": Machine(0.011, 0.00038, 0.7e-6, 0.1e-6, sibling=(0.6, 0.38)),
+    "avx2": Machine(0.010, 0.00088, 0.55e-6, 0.12e-6, sibling=(0.55, 0.28)),
 }
+
+
+def hops_ms(stages: int) -> tuple[int, ...]:
+    """Through the four cities. The first cities have the stages that are left over."""
+    in_each = [len(range(city, stages, len(HOPS_MS))) for city in range(len(HOPS_MS))]
+    return tuple(
+        hop for count, out in zip(in_each, HOPS_MS, strict=True) for hop in [2] * (count - 1) + [out]
+    )
 
 
 def _windows(rows) -> list[tuple[int, int, int]]:
@@ -95,7 +104,7 @@ class TimedLayers(Played):
 
     def open(self, limit_slots, keys):
         held = self.reachable(keys, None) * PAGE_SLOTS
-        self._prefixes.append((keys[0], held) if held and self._machine.shares_prefix else (b"", 0))
+        self._prefixes.append((keys[0], held) if held else (b"", 0))
         return len(self._prefixes) - 1, held
 
     def cache_pages(self, sequence, first_page, keys):
@@ -127,9 +136,9 @@ class TimedLayers(Played):
 
 
 class TimedSibling(TrainedDrafter):
-    """It reads and catches up as the real one does."""
+    """It reads and catches up as the real one does, and drafts as it did after about as many tokens."""
 
-    def __init__(self, traces: list[Trace], machine: Machine, clock: Clock) -> None:
+    def __init__(self, recordings: dict[int, list[Trace]], machine: Machine, clock: Clock) -> None:
         def run(rows, tokens, before):
             attention_s = sum(machine.attention_s(slot, count) for _, slot, count in _windows(rows))
             self.spend(machine.products_s(len(tokens), machine.sibling) + machine.sibling_cache * attention_s)
@@ -139,7 +148,9 @@ class TimedSibling(TrainedDrafter):
         self._network = SimpleNamespace(is_head=False, layers=Played([]), shortlist=shortlist, run=run)
         self._network.layers.open = lambda *_: (next(handles), 0)
         self.draft_share, self.levels_ahead = 1.72, MAX_LEVELS_AHEAD
-        self._paths, self._played = PathCache(self._network, self.draft_share), PlayedDrafter(traces, 0, 0)
+        self._paths = PathCache(self._network, self.draft_share)
+        self._played = [PlayedDrafter(traces, 0, 0) for traces in recordings.values()]
+        self._bounds = [math.sqrt(a * b) for a, b in itertools.pairwise(recordings)]
         self._machine, self._clock, self.busy_s = machine, clock, 0.0
 
     def spend(self, seconds: float) -> None:
@@ -148,28 +159,49 @@ class TimedSibling(TrainedDrafter):
 
     def _read_out(self, states, hinted, lengths, paths, draws):
         self.spend(self._machine.products_s(len(draws), self._machine.readout) + PYTHON.of(len(draws)) / 2)
-        return self._played.draft(draws)[:2]
+        starts = [self._paths._sequences[id(path.text)].start for path in paths]
+        nearest = np.searchsorted(self._bounds, np.subtract([draw.position for draw in draws], starts))
+        columns = zip(*(played.draft(draws)[:2] for played in self._played), strict=True)
+        return [np.array(column)[nearest, np.arange(len(draws))] for column in columns]
+
+
+def _for_agents(traces: list[Trace]) -> list[Trace]:
+    system = [token for trace in traces for token in trace.prompt][-SYSTEM_TOKENS:]
+    return [trace._replace(prompt=system + trace.prompt) for trace in traces]
 
 
 class SustainedRing(TimedRing):
-    def __init__(self, known: list[Trace], job: str, streams: int, machine: Machine, mode: str, seed: int):
+    def __init__(
+        self,
+        recordings: dict[int, list[Trace]],
+        job: str,
+        streams: int,
+        machine: Machine,
+        mode: str,
+        seed: int,
+    ):
         rng, ranks = np.random.default_rng(seed), np.arange(1, TENANTS[job] + 1)
         if job == "agents":
-            system = [token for trace in known for token in trace.prompt][-SYSTEM_TOKENS:]
-            known = [trace._replace(prompt=system + trace.prompt[::-1]) for trace in known]
+            recordings = {context: _for_agents(traces) for context, traces in recordings.items()}
+        known = recordings[max(recordings)]
         # A first answer is as if partly over, so that prompts come at their usual rate from the start.
         traces = [known[at] for at in rng.integers(len(known), size=100 * streams)]
         traces[:streams] = [t._replace(output=t.output[: rng.integers(30, 500)]) for t in traces[:streams]]
         speculation, counts = SpeculationConfig.parse(mode), [*map(int, str(machine.split))]
-        Ring.__init__(self, known, Profile(HOPS_MS, jitter_ms=1), speculation, Shares(0, 0))
+        if mode == "off":
+            counts = [*map(len, np.array_split(range(sum(counts)), len(counts)))]
+        Ring.__init__(self, known, Profile(hops_ms(len(counts)), jitter_ms=1), speculation, Shares(0, 0))
+        self._stages = [None] * len(counts)
         self._traces, self._next = traces, iter(range(streams, len(traces)))
         self._left, self._job, self._stream_of = math.inf, job, dict(enumerate(range(streams)))
         self._tenants = rng.choice(ranks, streams, p=1 / ranks / sum(1 / ranks)).tolist()
         self._stream = 0
         self._clocks, ends = [Clock() for _ in counts], np.cumsum([0, *counts]).tolist()
         costs = [Cost(n / LAYERS * machine.fetch_s, n / LAYERS * machine.row_s) for n in counts]
-        specs = tuple(StageSpec(Peer(str(at), at, "", ""), *ends[at : at + 2], costs[at]) for at in range(4))
-        self.drafter = TimedSibling(known, machine, self._clocks[0])
+        specs = tuple(
+            StageSpec(Peer(str(n), n, "", ""), *ends[n : n + 2], cost) for n, cost in enumerate(costs)
+        )
+        self.drafter = TimedSibling(recordings, machine, self._clocks[0])
         for at, (count, clock) in enumerate(zip(counts, self._clocks, strict=True)):
             drafts = at == 0 and mode != "off"
             layers = TimedLayers(known, count, machine, clock, python=1 + drafts)
@@ -236,17 +268,18 @@ class SustainedRing(TimedRing):
         }
 
 
-def run(path: Path, case: str, arm: str) -> dict:
+def run(folder: Path, case: str, arm: str) -> dict:
     job, streams, name, seed = (*case.split(":"), "0")[:4]
     mode = apply_arm(arm, machine=(machine := replace(MACHINES[name])))
     apply_arm("speculation.prompt_lookup.history.TENANT_TOKENS=1")  # Or it would find copies of the traces.
-    return SustainedRing(read(path), job, int(streams), machine, mode, int(seed)).figures()
+    recordings = {context: read(folder / f"tasks-{context}.npz") for context in CONTEXTS}
+    return SustainedRing(recordings, job, int(streams), machine, mode, int(seed)).figures()
 
 
-def main(path: Path, cases: list[str], arms: list[str]) -> None:
+def main(folder: Path, cases: list[str], arms: list[str]) -> None:
     jobs = [(case, arm) for case in cases for arm in ("mode=off", *arms)]
     with multiprocessing.Pool(cores(), maxtasksperchild=1) as pool:
-        found = dict(zip(jobs, pool.starmap(run, [(path, *job) for job in jobs], 1), strict=True))
+        found = dict(zip(jobs, pool.starmap(run, [(folder, *job) for job in jobs], 1), strict=True))
     for case, arm in jobs:
         own, off = found[case, arm], found[case, "mode=off"]
         shown = {name: each for name, each in own.items() if name != "limits"}

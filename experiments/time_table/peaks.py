@@ -44,5 +44,5 @@ def peaks(threads: int) -> tuple[float, float]:
         if NATIVE.has("avx512vnni")
         else (_only_avx2_products, 64 * AVX2_CHAINS)
     )
-    dots = ctypes.CFUNCTYPE(None, ctypes.c_int64)(compile_tile(emit, 1, NATIVE))
+    dots = ctypes.CFUNCTYPE(None, ctypes.c_int64)(compile_tile(emit, 1, NATIVE, key=None))
     return _best_rate(lambda memory: dots(memory.ctypes.data), a_turn * PEAK_TURNS, memories), bytes_per_s

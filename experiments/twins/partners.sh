@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The figures in docs/failover.md, once each, side by side on 32 cores.
+# The figures in journal/twins.md, once each, side by side on 32 cores.
 set -u
 drills="python -m experiments.twins kill:2 pause:0 cut:1"
 copying="python -m experiments.copying"

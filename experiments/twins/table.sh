@@ -1,5 +1,5 @@
 #!/bin/bash
-# The table in docs/failover.md. Each part runs two clusters side by side, so it wants 32 cores, and root.
+# The table in journal/twins.md. Each part runs two clusters side by side, so it wants 32 cores, and root.
 #     experiments/twins/table.sh WORKLOAD [PART...]
 set -f
 workload=$1

@@ -1,7 +1,7 @@
 # The audit of `721317df`
 
 By someone who wrote none of the code, on eight cores, with other work on the machine. The judge kept 74 promises, found three broken, and did not check 41. Its selftest caught all 60 lies.
-[Promises](../../docs/promises.md) adds what other independent tests of the same commit found.
+[Promises](../../docs/guarantees.md) adds what other independent tests of the same commit found.
 
 ## Misses
 

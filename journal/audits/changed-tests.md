@@ -7,7 +7,7 @@ Someone who wrote none of them read each change to an existing test, oracle or w
 | test | verdict |
 |---|---|
 | `"delete"` under an `enum` with `"delete_all"` | It passed for a while, and is now an expected failure of W422. The fix of H593 brought that wrong value back, as in 0.5. |
-| Random runs, "every page to be free" | After seed 640023 failed, the run first waits up to 30 s for abandoned suspects. `docs/safety.md` lets those run on. A leak still fails, and a run with no such suspect has the same 10 s. That wait was later taken out, and the cause mended: [H750](../bugs/h750-abandoned-jobs-held-pages.md). |
+| Random runs, "every page to be free" | After seed 640023 failed, the run first waits up to 30 s for abandoned suspects. [The rule](../safety.md#requests-that-kill-a-stage) lets those run on. A leak still fails, and a run with no such suspect has the same 10 s. That wait was later taken out, and the cause mended: [H750](../bugs/h750-abandoned-jobs-held-pages.md). |
 | The audit's P35 | The check is strict for what `docs/api.md` says. P35's own words want a 503 at SIGTERM, and are frozen. So a pass means only "kept after `--shutdown-delay-s`". |
 | `test_store`, hybrid at 770 tokens; the 0.7 s and niceness of `tools/scale` | As loose as at `df50ad1e`. The 800 tokens are the expected failure T450. |
 
@@ -87,3 +87,26 @@ Someone who did not write them read these changes, up to `a421dcc6`. Of `test_bi
 | Another's book is passed on later | Replaced by tests of couriers and holders. | Accepted |
 | `test_large_books.py` | Its two bounds on memory are gone, though old lines are still matched after an upgrade. | **Looser,** in memory only |
 | A gateway that cannot be asked to stop | It now answers and does not stop, since no gateway lacks that call. | As strict |
+
+## From `f3fcc067` on
+
+Someone who did not write them read these changes, and the last two rows' from before. The audit's checks and `wan_faults.py` were read, and not run.
+
+| test | change | verdict |
+|---|---|---|
+| `tests/scale/test_whole_runs.py` | The stage to lose is chosen at the loss, from the busiest ring. It need no longer leave a bystander. | As strict for wrong and cut streams, and the loss is surer to hit. **Looser** in that one check of the tool, which a unit test now makes |
+| The 20 s of a busy ring with no spare | Its case of lost power now has 1,200 µs a row, not 1,600. That one passed before, and is an expected failure of [T2140](../bugs/t2140-recomputing-overruns-the-gap.md). | **The product got slower there,** by 2 s, to mend T2141. The miss is recorded at the same bound. Nothing that passes limits how far it grows. |
+| `tests/control/test_resizing.py` | Its waits of 6 and 1 s are 3 s. | It follows the new rule, as exactly as before |
+| A pause of 3 s | It was an expected failure, and now also allows no split. | Stricter |
+| `test_starved_workers.py`, `test_unequal_twins.py` | Their workloads moved to shared modules, unchanged. Their bounds are still the raised ones, 60 s and 3 s. | Still **looser** than at first. The first bounds are expected failures: [T2210](../bugs/t2210-starved-workers-leave-long-gaps.md) and [T2230](../bugs/t2230-an-exchange-overruns-its-gap.md). |
+| `plant` in `test_seeds.py` | It copies no unfinished file of a cache. | As strict |
+| The simulated disk's `restore` | It keeps a running size. Its faults make the same draws. | As strict |
+| The audit's `shrinks` | Since its first run, its clients wait 260 s for a whole request, not 180, and each fault waits for the last one's growing back. | The bound of 20 s on a gap is the same, and now covers growing back. **Easier** than its first form: no fault meets another's recomputing. |
+| The audit's `resumes` | Tokens alone must join up under `truncate_prompt_tokens`, where a 400 was wanted. | Stricter. The product misses it ([H2260](../bugs/h2260-four-promises-gained-exceptions.md)). |
+| The audit's `shedding` | It is new. Its front's share of a core was changed twice, from a half to a tenth to a seventh, and its victim is chosen earlier. | No bound moved, and a run that sheds nothing counts as untested. Accepted. |
+| `replaces_next` in `test_changes.py` | A run always replaces the model until it has had its fault. | As strict. Each seed's run differs from what it was. |
+| The baseline of `experiments/wan_faults.py` | Speed is over the mean of 45 s before the fault and 45 s after it, not 10 s before. | The limits are the same. **Looser** if a fault leaves the ring slow, since that lowers the baseline. It prints both figures: compare them. |
+
+## Tightened after that reading
+
+`test_whole_runs.py` needed its client to take a sample in the very second of the loss. A client that was held up then would have failed it.

@@ -9,7 +9,7 @@ up to 6.2 s, and a power cut of every machine 41 s. It did not cover promise 5, 
 **Two promises of time were missed:**
 
 - A stage killed in the flood stalled streams for up to 33 s, and first tokens then took up to 50 s under `--max-queue-s 10`.
-  A ring now [leaves slack](../../docs/overload.md#a-stage-lost-in-a-flood) for that.
+  A ring now [leaves slack](../fair-queue.md#a-stage-lost-in-a-flood) for that.
 - After a power cut of every machine, four next turns of about 4,000 tokens found 3,872, 1,472, 784 and 16 of them, though the
   files were whole. The slowest first token took 6.8 s, against 0.5 warm. We suspect that loads are given up too soon, since the
   time that they may take leaves out attention.
@@ -36,7 +36,7 @@ error, a refusal or a broken connection, a client tried the next gateway, with `
 | With grammars, tools or penalties, or in other dialects | The same request on an idle, unsplit server of `4a1c3e7`, without speculation; and their schemas |
 
 The client and its judge caught all 17 planted faults: 16 lies by a proxy, and a stage that computed wrongly. They are
-not in this repository; [`python -m tools chaos`](../../docs/measuring.md#faults) is the project's own.
+not in this repository; [`python -m tools chaos`](../../experiments/README.md#faults) is the project's own.
 
 Up to a dozen scenarios at a time shared 32 cores with other work, at a load of 110 to 210. So **this run says nothing
 about speed**. A gap is the longest that a stream waited between two tokens.
@@ -49,7 +49,7 @@ about speed**. A gap is the longest that a stream waited between two tokens.
 | 2. After a fault a stream goes on with nothing missing or repeated. | Stages killed, paused, hung, slowed, and cut off in either or both directions, with and without twins; second faults during recovery; 85 random faults that overlapped | Kept. |
 | 3. A request ends complete, or with an error that carries its prefix. | A stage down with no spare; SIGINT to a gateway | All 238 errors held exactly their prefix. 375 streams had not ended when the check's time ran out. |
 | 4. Streams may stall and requests be refused, and then go on. | The same; three rings that lose two cities | Kept. Every refusal was a 503, or a 429 from a full cache, with `Retry-After`. |
-| 5. Speculation keeps 95% of the speed without it. | Not here | See [the benchmarks](../../docs/benchmarks.md#never-slower-than-off). |
+| 5. Speculation keeps 95% of the speed without it. | Not here | See [the benchmarks](../benchmark-runs.md#never-slower-than-off). |
 | Lost packets change no token. | Real packets: 1% lost, 5% in bursts, UDP blocked, thin and flapping links, outages, a lost city | Kept. |
 | Any gateway resumes a stream. | Up to ten gateways, killed, paused, cut one way and drained | Kept. |
 | Hedging needs no etcd, and etcd's members return on old or empty disks. | All down or frozen while stages die; three of seven lost; a gateway that starts without etcd | Kept. |
@@ -91,7 +91,7 @@ nothing, and its longest gap was 0.95 s. That page's figures for one quiet machi
 - **Twins without room for each other's streams make some wait:** up to 154 s here, and 49 s in an earlier run. They now go before
   new requests on both twins, and wait 11 s in [the simulator's test](../bugs/t3-hedges-in-waves.md).
 - **A gateway cannot learn of a deletion that no machine within its reach knows of:** see
-  [catching up](../../docs/deploy.md#catching-up).
+  [catching up](../../docs/operate.md#catching-up).
 - **A join token names only the gateways that existed when it was made,** unless it was made with `--via`.
 
 ## Not checked

@@ -19,7 +19,7 @@ Not tried: two models that share a spare, which was only read; a full disk beyon
 
 **The wait of 3 to 10 s** is shortened only where the stages hold seconds of work. By reading, the cost is what [the entry](../fitting-rings.md) admits: at such a load, a pause or a restart of 4 to 10 s costs two splits.
 
-**Left as it is.** A stage that must fetch its new layers cannot be interrupted. If that is slow, or it has no direct path to a gateway, the shorter ring stays down although the lost machine may be back, until that machine is given the stage after a minute.
+**Left as it was, and [since mended](../fitting-rings.md#fetching-and-requests-that-do-not-fit).** A stage that must fetch its new layers cannot be interrupted. If that is slow, or it has no direct path to a gateway, the shorter ring stays down although the lost machine may be back, until that machine is given the stage after a minute.
 And while a ring is short, a prompt that only the whole ring could hold gets `context_length_exceeded`, and not a 503.
 
 ## Changed tests

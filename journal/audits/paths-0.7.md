@@ -1,6 +1,6 @@
 # Forwarding, NAT and thin links, checked by someone who did not write them
 
-**No stream was wrong or silently cut. One promise is broken: a thin city gives less than `--tcp-only` ([T1724](../bugs/t1724-every-way-is-thin.md)).**
+**No stream was wrong or silently cut. One promise was broken, and has since been mended: a thin city gave less than `--tcp-only` ([T1724](../bugs/t1724-every-way-is-thin.md)).**
 Four smaller bugs were mended: [S1720](../bugs/s1720-a-spare-ends-forwarded-links.md), [S1721](../bugs/s1721-expired-certificate-as-a-control-server.md),
 [H1722](../bugs/h1722-gateway-tried-last-behind-nat.md) and [D1723](../bugs/d1723-traceback-as-an-agent-stops.md).
 

@@ -223,6 +223,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W845](w845-trailing-comma-invented-items.md) | A trailing comma made Relay invent an array's items | mended | yes |
 | [W930](w930-triple-quote-cut-a-file.md) | A bare quote near the end of its line cut a guided file | mended |  |
 | [W931](w931-items-invented-or-dropped.md) | A comment in an array had items invented, and a missing comma dropped some | mended | yes |
+| [W2081](w2081-early-gemma-4-files-lost-their-first-token.md) | With an early GGUF file of Gemma 4, a completion's prompt lacked its first token | mended |  |
 | [W932](w932-cut-call-is-repaired-and-run.md) | Qwen Code ran the first half of a command | mended | yes |
 | [W1040](w1040-text-splits-a-call.md) | Text after a call split that call in two, behind LiteLLM | mended | yes |
 | [W1051](w1051-lost-gateway-hides-going-back.md) | A gateway that was lost hid that the cluster had gone back | mended | yes |
@@ -235,6 +236,10 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
 | [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended |  |
+| [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
+| [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
+| [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
+| [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -432,12 +437,25 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1035](h1035-a-spare-that-cannot-load-held-up-a-drain.md) | A spare that could not load held up a drain | mended | yes |
 | [H1061](h1061-cancel-strands-waiting-requests.md) | Requests go on waiting for a change that was cancelled | **open** |  |
 | [H1091](h1091-held-tokens-die-with-their-core.md) | A slowed stream's held tokens are lost with their core, once its model has no ring | **open** |  |
+| [H1210](h1210-yarn-gave-no-context.md) | YaRN scaled the positions, and left the context as it was | mended |  |
+| [H1211](h1211-gguf-folder-was-refused.md) | A folder with one GGUF model was refused for what lay beside it | mended |  |
+| [H1212](h1212-another-name-was-refused.md) | Another name for a thing that Relay has was refused | mended |  |
+| [H1213](h1213-odd-field-gave-a-python-error.md) | An optional, odd or unused field of a model gave a raw Python error | mended |  |
+| [H1214](h1214-a-clone-was-not-named.md) | A cloned machine shared its original's name, and nothing said so | mended |  |
+| [H1215](h1215-ipv6-was-not-reached.md) | Machines that have only IPv6 were not reached | mended |  |
+| [H1216](h1216-cpu-quota-was-ignored.md) | A container's CPU quota did not limit the threads | mended |  |
+| [H2082](h2082-nvidias-label-was-not-read.md) | NVIDIA's NVFP4 models were refused only after their download, and planned as BF16 | mended |  |
+| [H2083](h2083-mistral-small-3-was-refused.md) | Folders of Mistral Small 3.1 and 3.2 were refused | mended |  |
+| [H2084](h2084-plan-outgrew-a-small-machine.md) | `relay plan` could take more memory than its machine has | mended |  |
 | [H1440](h1440-a-port-served-only-the-dead.md) | A busy agent's port served only callers that had left, and kept closed connections | mended |  |
 | [H1701](h1701-a-template-for-one-turn-ended-distilling.md) | A chat template for single turns ended `relay distill` in mid-run | mended |  |
 | [H1722](h1722-gateway-tried-last-behind-nat.md) | In a large pool behind NAT, a worker could not be reached for most of a minute after it started | mended |  |
 | [H1743](h1743-first-fetch-found-no-gateway.md) | A worker could crash as it first fetched its layers | mended |  |
 | [H1761](h1761-resumes-kept-out-quiet-callers.md) | At a full front, one key's resumes kept out quiet callers, and a long resume was refused | mended |  |
 | [H1780](h1780-a-shrink-cut-a-long-stream.md) | A ring that shrank ended a long stream, though its machine was back in 15 s | mended |  |
+| [H2102](h2102-long-gossip-never-arrived.md) | A gateway with a thin link and many keys could never catch up | mended |  |
+| [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
+| [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -483,6 +501,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S1053](s1053-a-prefix-passed-for-part-of-a-key.md) | `relay keys revoke -` exited 0 for a key that grep or diff had given a prefix | mended | yes |
 | [S1060](s1060-context-prefix-passed-for-a-key.md) | `relay keys revoke -` exited 0 for a key on one of grep's lines of context | mended | yes |
 | [S1217](s1217-etcds-password-was-printed.md) | The password of an etcd that wants a login was printed, and that etcd was called silent | mended |  |
+| [S2080](s2080-a-file-could-end-gemmas-string.md) | A client's text could end one of Gemma 4's strings | mended |  |
 | [S1480](s1480-a-worker-undid-edits-of-the-keys.md) | A worker that saw an abandoned upgrade undid later edits of 0.3's keys | mended |  |
 | [S1741](s1741-a-worker-was-sent-all-the-news-again.md) | A worker was sent all the plans as often as it asked | mended |  |
 | [S1720](s1720-a-spare-ends-forwarded-links.md) | A spare could end a forwarded link that it did not carry, or keep one from opening | mended |  |
@@ -502,6 +521,8 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [F300](f300-under-the-floor.md) | Speculation falls under 0.95 of off | **partly mended** |  |
 | [F301](f301-easy-streams-on-a-busy-ring.md) | On a busy ring, streams that accept well lose over half their speed beside those that do not | **open** |  |
 | [F740](f740-small-batches-overfill-a-link.md) | On a thin link that prompts nearly fill, one draft could cost a tenth of the speed | mended |  |
+| [F2121](f2121-a-loan-that-never-ended.md) | A stream that got no drafts kept its loan, and fell under the floor | mended |  |
+| [F2123](f2123-hard-streams-beside-a-sibling.md) | Beside a sibling, a short hard answer misses the floor | **open** |  |
 | [T1](t1-queue-bound.md) | `--max-queue-s` was wrong both ways | mended |  |
 | [T2](t2-stored-pages-unused.md) | Stored pages were passed over, and a well-guessed answer was not cached | mended | yes |
 | [T3](t3-hedges-in-waves.md) | With twins, a lost stage could cost more than a second | **partly mended** |  |
@@ -570,13 +591,22 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T900](t900-chats-behind-their-own-tenant.md) | Chats can wait over 15 s behind their own tenant's large request | **open** |  |
 | [T901](t901-borrower-loses-its-turn.md) | A request that claimed lent pages can lose them within its 8 s | **open** |  |
 | [T1740](t1740-a-reboot-forgot-the-plans.md) | A reboot of the gateway gave machines other layers than they held | mended |  |
-| [T1742](t1742-a-dead-worker-is-listed-again.md) | A coordinator that wakes from a pause registers a dead worker again | **open** |  |
-| [T1680](t1680-a-tiny-cache-recomputes-prompts.md) | A ring with a tiny cache computes its queue's prompts several times | **open** |  |
-| [T1681](t1681-begun-prompts-are-turned-away.md) | Under a flood from many tenants, prompts that have just begun are turned away | **open** |  |
-| [T1682](t1682-a-chat-beside-long-prompts-on-one-stage.md) | On one stage, a chat beside long prompts waits 3 ms longer than its bound | **open** |  |
-| [T1724](t1724-every-way-is-thin.md) | Where every way to a city is thin, links keep moving, and datagrams are slower than TCP | **open** |  |
+| [T1742](t1742-a-dead-worker-is-listed-again.md) | A coordinator that wakes from a pause registers a dead worker again | mended |  |
+| [T1680](t1680-a-tiny-cache-recomputes-prompts.md) | A ring with a tiny cache ran its queue's requests one at a time | mended |  |
+| [T1681](t1681-begun-prompts-are-turned-away.md) | Under a flood from many tenants, prompts that have just begun are turned away | mended |  |
+| [T1682](t1682-a-chat-beside-long-prompts-on-one-stage.md) | On one stage, a chat beside long prompts waits 3 ms longer than its bound | mended |  |
+| [T1724](t1724-every-way-is-thin.md) | Where every way to a city is thin, links keep moving, and datagrams are slower than TCP | mended |  |
 | [T1781](t1781-a-restarted-ring-came-back-short-and-cold.md) | After a power cut, a ring came back on its first machines alone, and cold | mended |  |
 | [T1782](t1782-a-returning-machine-loaded-the-wrong-layers.md) | A machine that returned to a shrunken ring first fetched layers that it would not run | mended |  |
+| [T1920](t1920-a-drafting-machine-idles-others.md) | A drafting machine that is taken early can idle many others | **open** |  |
+| [T2140](t2140-recomputing-overruns-the-gap.md) | With no spare, a lost machine costs over 20 s once its streams take about 12 s to compute again | **open** |  |
+| [T2141](t2141-a-short-pause-splits-a-busy-ring.md) | A pause of 2 s split a very busy ring that had no spare | mended |  |
+| [T2210](t2210-starved-workers-leave-long-gaps.md) | Workers that all keep pausing leave gaps of over 30 s | **open** |  |
+| [T2211](t2211-a-resume-by-tokens-alone-is-slow.md) | Where no drafts run, a resume by tokens alone takes as long as its tokens did | **open** |  |
+| [T2230](t2230-an-exchange-overruns-its-gap.md) | When twins exchange machines, streams can wait over 2.5 s | **open** |  |
+| [T2320](t2320-a-forwarded-stage-is-taken-for-dead.md) | A healthy stage that only dials out is replaced after an address changes, or as it goes home | **open** |  |
+| [T2330](t2330-a-repair-waits-for-an-election.md) | A stage that is lost with a member of etcd can cost 8 s | **open** |  |
+| [T2122](t2122-a-stopgap-grew-into-a-lone-ring.md) | A stopgap that was split again never became a twin | mended |  |
 | [D1](d1-documents-that-were-wrong.md) | The documents said what was not so | mended |  |
 | [D2](d2-small-faults-of-commands.md) | Small faults of the commands | mended |  |
 | [D4](d4-version-and-samples.md) | An upgraded gateway called the others absent, and `relay distill` left its samples | mended |  |

@@ -77,3 +77,21 @@ Every pair keeps the bound of 1.25. The stall itself is left, and so the stricte
 
 Since a step's pace counts its batch's own bytes ([F740](f740-small-batches-overfill-a-link.md)), seeds 12 to 23 give 1.14 for the worst pair, and 1.21 by the stricter measure. Seeds 0 to 7 keep the bound too.
 So no seed is known to miss. But the stall is still there, and no run on real processes has been repeated.
+
+## A third fix
+
+The test failed again after other changes: 1.82 s with speculation, against 1.43 s for the best run without. Runs without speculation differed as much among themselves, and before those changes a seed that the test does not use gave 2.23 s.
+A trace showed the link a quarter idle for three seconds after its first overflow, with nothing waiting at it. The cap on its cost was a slow mean, and still held the stall.
+
+That mean now falls quickly, for batches that take longer on the wire than jitter could explain.
+
+| the weight of a quicker batch | the 100 requests' p99 over six seeds, s: off | on |
+|---|---|---|
+| 0.03, as before (four seeds) | 1.43 to 1.83 | 1.46 to 1.82 |
+| 0.03, and a batch that jumps is left out | 1.41 to 1.83 | 1.34 to 1.84 |
+| 0.1, for slower batches too | 1.34 to 1.81 | 1.31 to 1.63 |
+| 0.2, for all batches | 0.73 to 1.07 | 0.75 to 1.04 |
+| 0.35, for all batches | 0.73 to 0.85 | 0.75 to 0.90 |
+| **0.35, for those of over 15 ms** | 0.84 to 0.97 | 0.83 to 1.03 |
+
+The last gains a little less, but cannot make a link with jitter look cheaper than it is. The worst run with speculation over the best without is still 1.23. Real packets have not been tried.

@@ -17,7 +17,7 @@ could take the election for any move, so each undid the other's.
 - `control/planner/hindsight.py` learns from the plans, so every gateway learns alike. A stage that lost its place and was soon heard again is a
   false alarm, and doubles the time for which a suspicion must stand. A worker that has not been pausing gets only the first 0.5 s of that,
   so a dead one is still replaced in time. A stage goes home ever more seldom to a machine that lost it, and a straggler's replacement that
-  straggles too is kept for ever longer. [The table](../../docs/failover.md#twin-rings) has the times.
+  straggles too is kept for ever longer. [The table](../twins.md#the-rules-in-07) has the times.
 - A gateway compares a ping with those of the last 3 s, which shows pauses. A delay that stays is for the stage's neighbours to report
   ([H10](h10-rings-left-unmended.md)), since it matters only on the tokens' path. That to the first stage is compared with those to its city's other workers.
 - A gateway that is not elected commits only if a stage is lost or draining, if the first stage is slow for it, or if another gateway cannot hear a ring that it hears.

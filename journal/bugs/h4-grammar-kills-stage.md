@@ -17,7 +17,7 @@ Filters on grammars had failed twice. Isolation kept each case by a hash of the 
 ## Fix
 
 A stage asks helper processes (`backend/grammar_pool.py`, `grammar_helper.py`), under the kernel's limits on time, memory and stack.
-[Safety](../../docs/safety.md#grammars) has the table. A stage waits 0.2 s at most, and a lost state is rebuilt from the stream's
+[Safety](../safety.md#bounds-on-grammars) has the table. A stage waits 0.2 s at most, and a lost state is rebuilt from the stream's
 text, so a helper's fate changes no token. One death may be another's doing, so only a second at the same place ends a stream. A
 death at a draft only stops that stream's drafts. A gateway already compiled grammars in processes of this kind. The simulator runs
 the same `Constraint` without a pool, and stays deterministic.

@@ -21,4 +21,4 @@ The cases `a wide output` and `many patterns in turn` of `test_a_hostile_schema_
 
 ## Cost
 
-A parsed schema is not in that limit. It takes up to 30 times its size, for as long as its stream keeps it: see [Safety](../../docs/safety.md#grammars).
+A parsed schema is not in that limit. It takes up to 30 times its size, for as long as its stream keeps it: see [Safety](../safety.md#bounds-on-grammars).

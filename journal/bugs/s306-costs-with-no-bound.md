@@ -16,7 +16,7 @@ The limit on replies was for each link, left out the memory around each message,
 - Half a character is replaced in the body's bytes.
 - On a stage, each charge of work also looks at a limit of 2 s of processor time. Passing it ends that stream with `grammar_too_costly`, so the clock decides no token. One call that never charges anything is still ended only by the worker's watchdog.
 
-A front can still keep a core busy, as `docs/fronts.md` says. The rest of the list is S304, S305, S410 to S413, H414 and T415.
+A front can still keep a core busy, as [the fronts' entry](../fronts.md#what-a-front-is-trusted-with) says. The rest of the list is S304, S305, S410 to S413, H414 and T415.
 
 ## Test
 

@@ -24,7 +24,7 @@ Nor would a cap protect a tenant: the front has its key, and can spend real toke
 
 ## Test
 
-None: it is what `docs/fronts.md` says of a front.
+None: it is what [the manual](../../docs/deploy.md#who-is-trusted) says of a front.
 
 ## Cost
 

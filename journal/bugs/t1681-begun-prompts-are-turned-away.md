@@ -1,6 +1,6 @@
 # T1681: Under a flood from many tenants, prompts that have just begun are turned away, and their rows are wasted
 
-State: **open**.
+State: mended.
 
 ## How it showed
 
@@ -12,8 +12,10 @@ It began when workers came to register over their links, and does not depend on 
 No tenant is refused early, so each prompt reaches the head of the ring's queue just as its wait reaches `--max-queue-s`. The first stage says that it has begun only at its next tick, up to 0.1 s later.
 A gateway whose own tick comes first turns the request away. The likely difference is the phase between those two ticks, which on real machines is chance. That was read from the code, and not tried.
 
-The first stage should say so as the step ends.
+## Fix
+
+The first stage says so as the step ends.
 
 ## Test
 
-The case of `test_four_times_the_capacity_costs_no_completions_and_starts_no_remedy` with a million tenants is expected to fail. Its limits are unchanged.
+`test_four_times_the_capacity_costs_no_completions_and_starts_no_remedy` has a case with a million tenants.

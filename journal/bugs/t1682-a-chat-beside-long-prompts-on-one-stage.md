@@ -1,6 +1,6 @@
 # T1682: On a ring of one stage, a chat beside long prompts waits 3 ms longer for each token than its bound
 
-State: **open**.
+State: mended.
 
 ## How it showed
 
@@ -8,8 +8,12 @@ In the simulator, a chat's tokens come 0.1234 s apart beside three long prompts.
 
 ## Cause
 
-Not known. The excess equals one layer's fixed cost in that profile, and a stage's costs are now [fitted in another way](../price-of-a-row.md).
+A chunk's rows alone were sized to take 0.1 s a layer, and the layer's fixed cost came on top.
+
+## Fix
+
+The chunk leaves room for that cost.
 
 ## Test
 
-The case of `test_prompts_that_come_together_finish_in_turn_and_a_chat_overtakes_them` with one stage is expected to fail. Its limits are unchanged.
+`test_prompts_that_come_together_finish_in_turn_and_a_chat_overtakes_them` has a case with one stage.

@@ -1,6 +1,6 @@
 # T1724: Where every way to a city is thin, links keep moving, and datagrams are slower than TCP
 
-State: **open**.
+State: mended
 
 ## How it showed
 
@@ -23,9 +23,13 @@ and fills that line for up to half a minute. Heartbeats wait behind it, so stage
 
 ## What was tried
 
-To leave sockets whose packets were still acknowledged became [a trial](../patches/thin-trial.patch). The trunk's window began at one block, and after a failed trial the link came back and stayed for two minutes, with no probes.
+To leave sockets whose packets were still acknowledged became a trial. The trunk's window began at one block, and after a failed trial the link came back and stayed for two minutes, with no probes.
 That settles in virtual time. On real packets links still moved every few seconds, probably because a full link gives up datagrams for its TCP connection, and then nothing acknowledges packets.
+
+## Fix
+
+A move is a trial, light links stay, probes are rarer, and a stale backlog is dropped: see [thin links](../thin-links.md#one-mechanism-and-a-city-whose-links-are-all-thin).
 
 ## Test
 
-`test_a_link_settles_where_every_way_is_thin`, which is expected to fail.
+`test_a_link_settles_where_every_way_is_thin` in `tests/transport/test_choice.py`.

@@ -1,6 +1,6 @@
 # T1742: A coordinator that wakes from a pause registers a dead worker again
 
-State: open
+State: mended
 
 ## How it showed
 
@@ -13,8 +13,12 @@ A coordinator's own pauses do not count towards a worker's silence. So it takes 
 
 ## Fix
 
-None is in place. A worker whose entry another coordinator has deleted should be heard anew before it is written again. That has not been tried.
+After a pause of over a second, a coordinator writes a worker that has no entry only once it has heard it anew. What it reads in the first quarter of a second does not count, since that may have waited in its sockets.
 
 ## Test
 
-`test_a_coordinator_that_was_paused_brings_back_no_dead_worker` is expected to fail.
+`test_a_coordinator_that_was_paused_brings_back_no_dead_worker`.
+
+## Cost
+
+A worker that joined during such a pause, and that no other coordinator hears, is registered up to a second later.

@@ -4,7 +4,7 @@ State: mended
 
 ## How it showed
 
-A ring of two had shrunk to one. The other machine came back, and fetched and loaded the whole model before its own half. A load cannot be interrupted, so with a large model the ring grows back that much later.
+A ring of two had shrunk to one. The other machine came back, and fetched and loaded the whole model before its own half. A load could not be interrupted, so with a large model the ring grew back that much later.
 
 ## Cause
 

@@ -15,7 +15,11 @@ Each of these had every node on one machine, whose cores were full or shared.
 | [Other gateways' streams](../hollow-workers.md), when one is lost among 12,800 | A gap of 3.6 s | |
 
 The audit's `trials` has also missed P41 and P42 with two seeds: once on four shared cores, and [once on eight that were 82% busy](../audits/1b823a32.md). There 2.5 s passed between the gateways' reports of a silent stage and the new plan.
-That may be another bug, such as a slow etcd. It was not traced, and no test shows it.
+That was [most likely etcd's syncs](../audits/stall-in-trials.md) on a shared disk, which 0.7 no longer makes.
+
+[The audit of `86e8e0c4`](../audits/86e8e0c4.md) saw three more, which were not traced. A cut cost 2.9 s on six cores that were 83% busy (P42). A cluster on four full cores was whole 87 s after a change of model, for 75 (P6).
+A front with a seventh of a core sent 570 requests their 200 after up to 34 s, for 25 (P28).
+Its speculation on `lan` also made 0.59 of off, for 0.95 (P5), and [2.56 on four cores of a quiet host](../audits/86e8e0c4.md#afterwards). No test shows that one.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # W1700: Start-up advised an 8-bit KV cache for models that it may spoil
 
-State: mended. The option is as coarse as before, and start-up now says so.
+State: mended.
 
 ## How it showed
 
@@ -22,7 +22,8 @@ A head has one scale, which a large bias takes up. The rotation spreads the bias
 
 ## Fix
 
-For a model whose keys have biases and no norm, start-up does not advise the option, and warns if it is given.
+Keys lose their biases before they are rounded, and their dimensions are evened out ([the design](../int8-kv-cache.md#keys-with-large-biases-or-gains)).
+Start-up refuses the option if too much of a bias is left.
 
 ## Test
 
@@ -30,4 +31,4 @@ For a model whose keys have biases and no norm, start-up does not advise the opt
 
 ## Cost
 
-A model whose biases are small gets the warning too.
+No trained model with biases could be measured, so start-up does not advise the option for one.

@@ -12,7 +12,7 @@ The converter left the fields out, and no tensor implies them.
 
 ## Fix
 
-Two models that differ only in those fields give the same file, so it is refused, and the user supplies them in `NAME.fields.json` beside it (`model/missing_fields.py`). With the published numbers it is the same model as before.
+Two models that differ only in those fields give the same file, so it is refused, and the user supplies them in `NAME.fields.json` beside it (`model/gguf/missing_fields.py`). With the published numbers it is the same model as before.
 
 | way to supply them | verdict |
 |---|---|

@@ -19,7 +19,9 @@ NO_DRAFT_MODEL = Path("none")
 EVERY_ADDRESS = ("0.0.0.0", "::")
 SITE_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z"
 
-Model = Annotated[Path | None, Option(help="A Hugging Face folder or GGUF file.", show_default="the toy")]
+Model = Annotated[
+    Path | None, Option(help="A Hugging Face folder, a GGUF file or a Hub id.", show_default="the toy")
+]
 Profile = Annotated[str, Option(help="Delays and costs: a name, or a TOML file.")]
 Rings = Annotated[int, Option(min=1, help="Copies of the model, each across the cities.")]
 MostRings = Annotated[
@@ -213,6 +215,13 @@ class ComputeOptions:
     """What one worker may use of its machine."""
 
     threads: Threads = None
+    # On virtual machines whose hosts were busy, it made steps up to four times as quick. It is off because it
+    # keeps every core at 100%, which uses up a CPU quota or credits. Turn it on if `vmstat` shows stolen time
+    # under load. See journal/stolen-time.md.
+    poll: Annotated[
+        bool,
+        Option("--poll", help="Let no core halt while it has streams: for a virtual machine on a busy host."),
+    ] = False
     memory_gb: Annotated[
         float | None,
         Option(

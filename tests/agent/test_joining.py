@@ -168,8 +168,9 @@ def test_a_workers_certificate_does_not_open_etcd_itself(joined: Cluster) -> Non
         with suppress(ssl.SSLWantReadError):
             inner.wrap_bio(ssl.MemoryBIO(), sent).do_handshake()
         with suppress(OSError), context.wrap_socket(plain) as link:
-            link.sendall(sent.read())
-            return link.recv(1)
+            link.sendall(sent.pending.to_bytes(4) + sent.read())  # Each chunk follows its length.
+            with link.makefile("rb") as answer:
+                return answer.read(5)[4:]
         return b""
 
     assert answer_to(joined.first.folder.control_server.client_context()) == TLS_HANDSHAKE

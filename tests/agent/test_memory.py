@@ -1,10 +1,12 @@
 """A worker offers no more memory than its container allows."""
 
+import os
 from pathlib import Path
 
 import psutil
 import pytest
 
+from relay.backend.cores import cores
 from relay.backend.footprint import slot_bytes
 from relay.backend.memory import has_memory_to_spare
 from relay.options import MEMORY_SHARE, ServingOptions
@@ -72,3 +74,21 @@ def test_a_local_clusters_caches_grow_with_the_machine_and_together_take_a_quart
 
     assert 8 * tokens(400) * slot_bytes(TOY.config, range(2)) == pytest.approx(100e9)
     assert (tokens(8), tokens(8, kv_cache_tokens=9000)) == (1_200_000, 9000)
+
+
+@pytest.mark.parametrize(
+    ("groups", "files", "expected"),
+    [
+        ("0::/pod/own", {"pod/cpu.max": "150000 100000", "pod/own/cpu.max": "max 100000"}, 1),
+        ("0::/", {"cpu.max": "20000 100000"}, 1),
+        ("3:cpu,cpuacct:/", {"cpu/cpu.cfs_quota_us": "100000", "cpu/cpu.cfs_period_us": "100000"}, 1),
+        ("3:cpu,cpuacct:/", {"cpu/cpu.cfs_quota_us": "-1", "cpu/cpu.cfs_period_us": "100000"}, None),
+    ],
+)
+def test_a_containers_quota_bounds_the_cores(tmp_path, groups, files, expected):
+    named = {f"sys/fs/cgroup/{name}": text for name, text in files.items()}
+    for name, text in (named | {"proc/self/cgroup": groups}).items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(f"{text}\n")
+
+    assert cores(tmp_path) == (expected or len(os.sched_getaffinity(0)))

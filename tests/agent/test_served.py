@@ -264,7 +264,7 @@ def serve_an_early_gguf_file(site: Site, *, has_another: bool = False) -> None:
     """As Relay 0.6 did."""
     changes = PLAIN_TOKENIZER | {"tokenizer.ggml.pre": "kimi-k2", BETA: None}
     early = copy_gguf(CONVERTED / "deepseek_v3.gguf", site.path / "early.gguf", changes)
-    with patch("relay.model.gguf_file.refuse_missing"):
+    with patch("relay.model.gguf.file.refuse_missing"):
         site.serve(model=early)
         if has_another:
             add_small(site)

@@ -5,9 +5,10 @@ import gc
 import socket
 import struct
 import time
-from contextlib import closing
+from contextlib import AsyncExitStack, closing
 from types import SimpleNamespace
 
+import pytest
 import uvloop
 
 from relay.agent.etcd.tunnel import REDIAL_S, inner_url, tunnel
@@ -15,6 +16,7 @@ from relay.cluster.roster import Gateway, Roster
 from relay.system.processes import LOOPBACK, Ports
 from relay.transport.tls import Credentials
 
+BODY_BYTES = 200_000
 TASKS = 4  # The test's, the connection's, and one for each direction.
 
 
@@ -55,6 +57,43 @@ def test_a_gateway_whose_member_is_not_running_is_seldom_dialled(credentials: Cr
 
     # The next may be dialled just before the last is known to have failed.
     assert 1 <= len(handshakes) <= 2 * (1 + (time.monotonic() - began_s) / REDIAL_S)
+
+
+def test_connections_in_turn_share_a_handshake_and_no_byte_until_their_gateway_is_removed(
+    credentials: Credentials, monkeypatch
+) -> None:
+    context, hellos = credentials.server_context(), []
+    context.sni_callback = lambda *_: hellos.append(None)
+    monkeypatch.setattr(Credentials, "server_context", lambda _: context)
+
+    async def echo_and_say_more(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer):
+            writer.write(await reader.readexactly(BODY_BYTES) + b"unread" * 1000)
+            await writer.drain()
+
+    async def echoed(proxy: int, port: int, body: bytes) -> bytes:
+        reader, writer = await dial(proxy, port)
+        with closing(writer):
+            await reader.readuntil(b"\r\n\r\n")
+            writer.write(body)
+            return await reader.readexactly(len(body))
+
+    async def call_in_turn(ports: Ports) -> None:
+        ours, theirs, proxy, etcd = (ports.reserve() for _ in range(4))
+        async with AsyncExitStack() as stack:
+            await stack.enter_async_context(await asyncio.start_server(echo_and_say_more, LOOPBACK, etcd))
+            near, far = knowing(ours, theirs), knowing(theirs, ours)
+            await stack.enter_async_context(tunnel(credentials, near, LOOPBACK, ports.reserve(), proxy))
+            await stack.enter_async_context(tunnel(credentials, far, LOOPBACK, etcd, ports.reserve()))
+            for body in (bytes([number]) * BODY_BYTES for number in range(30)):
+                assert await echoed(proxy, theirs, body) == body
+            assert len(hellos) < 10
+            far.roster = SimpleNamespace(removed={credentials.holder.name})
+            with pytest.raises((EOFError, ConnectionError)):
+                await echoed(proxy, theirs, body)
+
+    with closing(Ports()) as ports:
+        uvloop.run(call_in_turn(ports))
 
 
 def test_a_connection_to_a_frozen_gateway_is_not_collected_while_it_closes(credentials: Credentials) -> None:

@@ -14,6 +14,7 @@ from relay.accounts.database import FILE, Database, those_set_aside
 from relay.accounts.holders import holders_of, may_be_all_holders
 from relay.accounts.pages import PAGE_ROWS, Page, UsageLogs
 from relay.accounts.queries import UsageQuery
+from relay.accounts.tail import Tail
 from relay.accounts.totals import LINE, Counts, Row
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.cluster.roster import Gateway, Roster, site_of
@@ -216,15 +217,38 @@ def test_a_copy_that_is_partly_dropped_can_be_filled_again(tmp_path):
         assert total(copy) == total(whole) == Counts(3 * PAGE_ROWS)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_a_copy_has_the_rows_of_its_usage_log_as_they_open_change_and_leave(tmp_path, seed):
+    tail, rng, lines = Tail(USAGE_LOG), Random(seed), dict[str, Row]()
+    with closing(Database(tmp_path / "own")) as own, closing(Database(tmp_path / "copy")) as copy:
+        written = copied = 0
+        for step in range(1, 400):
+            name = f"{LINE}{rng.randrange(step // 10, step // 10 + 20)}"
+            if name in lines and not lines[name].is_open:
+                continue
+            if name in lines and rng.random() < 0.3:
+                tail.add_to_sum(lines.pop(name))
+            else:
+                lines[name] = Row(DAY, Counts(1, 1, 0, step), name, is_open=rng.random() < 0.8)
+                tail.put(lines[name])
+            if rng.random() < 0.2:
+                written = own.write(USAGE_LOG, written, tail.version, tail.changed(written), {})
+                copy.merge(rng.choice([[tail.page(copied)], own.pages_after({USAGE_LOG: copied})]))
+                copied = copy.versions()[USAGE_LOG]
+                assert copy.pages_after({USAGE_LOG: 0}) == own.pages_after({USAGE_LOG: 0})
+        copy.check()
+
+
 def test_copies_wait_while_a_reader_keeps_the_log_long_and_then_it_is_cut(tmp_path, monkeypatch):
     monkeypatch.setattr(write_log, "FULL_BYTES", most_bytes := 2**20)
-    rows = [(1, Row(DAY, Counts(1), f"{LINE}{n}", is_open=True)) for n in range(1000)]
+    lines = [Row(DAY, Counts(1), f"{LINE}{n}", is_open=True) for n in range(1000)]
 
     async def main() -> None:
         agent, file = Agents(tmp_path, "a").of["a"], tmp_path / "a" / FILE
 
         async def copy_pages() -> None:
             for version in range(100):
+                rows = [(version + 1, line) for line in lines]  # Each is written again.
                 await agent.copies.hear(UsageLogs({}, [Page(USAGE_LOG, version, version + 1, rows)]))
 
         await agent.folder.tend()

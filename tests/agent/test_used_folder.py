@@ -26,7 +26,6 @@ from msgspec.structs import replace
 from relay.agent.host.default_folders import claimed_folder
 from relay.agent.host.state_folder import Identity, StateFolder
 from relay.agent.roster.witness import encrypted_parts
-from relay.cluster.checked_files import CHECKSUM
 from relay.cluster.joining.token import pin_of
 from relay.errors import UserError
 from relay.migrations.encrypted import decrypt_copy
@@ -38,23 +37,12 @@ from relay.transport import certificates
 from relay.transport.certificates import Authority
 from tests.agent.machines import machines as machines
 from tests.agent.machines import status_for
+from tests.agent.used_folder import OLD, copied
 from tools.machines import Machines
-
-OLD = Path(__file__).with_name("old_folders") / "0.6"
 
 
 def key_of(tenant: str) -> str:
     return f"sk-{tenant}-0123456789abcdef"
-
-
-def copied(place: Path) -> StateFolder:
-    folder = StateFolder(shutil.copytree(OLD / "first", place / "first"))
-    for file in folder.path.rglob("*.json"):
-        file.write_text(file.read_text().replace("PLACE", str(place)))
-    fields = json.loads(folder.roster_file.read_text())
-    del fields[CHECKSUM]  # It covered the models' places.
-    folder.roster_file.write_text(json.dumps(fields))
-    return folder
 
 
 def put_back_models(place: Path, folder: StateFolder) -> None:

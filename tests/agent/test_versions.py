@@ -4,6 +4,7 @@ import asyncio
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
 import httpx
 import msgspec
@@ -20,6 +21,7 @@ from relay.cluster.keys.keyring import Keyring
 from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
 from relay.cluster.roster import Gateway, Roster
 from relay.errors import UserError
+from relay.transport.posts import Posted
 from tests.agent.machines import machines as machines
 from tools.machines import Machines
 
@@ -32,7 +34,11 @@ class Answering(ControlServers):
 
     def __init__(self, replies: dict[str, httpx.Response]) -> None:
         super().__init__(None)
-        self._replies = replies
+        self._replies, self._posts = replies, Mock(post=self._post)
+
+    async def _post(self, address: str, *_: object) -> Posted:
+        reply = self._replies[address]
+        return Posted(reply.status_code, reply.headers.raw, reply.content)
 
     def _new_client(self) -> httpx.Client:
         return httpx.Client(transport=httpx.MockTransport(lambda request: self._replies[request.url.host]))

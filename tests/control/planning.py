@@ -85,13 +85,14 @@ class Cluster:
     def twins(self, ring: int = 0) -> list[str | None]:
         return [spec.twin and spec.twin.name for spec in self.plans[ring].stages]
 
-    def see(self, *, answering=(), idle=(), unheard=(), stragglers=()) -> None:
+    def see(self, *, answering=(), idle=(), unheard=(), stragglers=(), crowded=()) -> None:
         """What the planner's gateway observes, of rings by number and of workers by name."""
         self.seen = Observation(
             unheard_s={self.members[name].peer: 1.0 for name in unheard},
             states={self.plans[ring].generation: State.SERVING for ring in (*answering, *idle)},
             idle={self.plans[ring].generation for ring in idle},
             stragglers={self.members[name].peer for name in stragglers},
+            crowded={self.plans[ring].generation for ring in crowded},
         )
 
     def accuse_perth(self) -> None:

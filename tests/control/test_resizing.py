@@ -23,7 +23,9 @@ def notices(cluster: Cluster) -> str:
     return " ".join(machine_notices(view_of(cluster), cluster.planner.settings))
 
 
-@pytest.mark.parametrize(("pages", "wait_s"), [(100, 10), (11_000, 6), (15_000, 3), (100_000, 10)])
+@pytest.mark.parametrize(
+    ("pages", "wait_s"), [(100, 10), (5_000, 10), (6_000, 3), (15_000, 3), (100_000, 10)]
+)
 def test_a_ring_waits_less_for_a_lost_machine_only_where_that_keeps_the_gap_within_its_bound(pages, wait_s):
     cluster = Cluster()
     cluster.join(*FIRST, layer_cost=Cost(0, 20e-6))

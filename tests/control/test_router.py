@@ -8,6 +8,7 @@ from relay.backend.interface import Sampling
 from relay.placement.affinity import ranked
 from relay.placement.record import Ring
 from relay.placement.router import Candidate, Route
+from relay.placement.speed import Speed
 from relay.placement.timing import Timing
 from relay.ring.messages import Cost, Job, Load, RingStatus
 from tests.control.planning import Cluster
@@ -16,7 +17,8 @@ from tests.control.planning import Cluster
 def ring(number: int, sequences: int = 0, row_s: float = 40e-6, **status) -> Candidate:
     loads = (Load(Cost(0.005, row_s)),)
     idle = RingStatus(number, 1, sequences, capacity_pages=75_000, idle_trip_s=0.1, loads=loads)
-    return Candidate(replace(idle, **status), 0)
+    said = replace(idle, **status)
+    return Candidate(said, 0, Speed(said.idle_trip_s, said.loads[0].cost.row_s))
 
 
 def job(tenant: str, length: int = 600) -> Job:
@@ -109,5 +111,6 @@ def test_noise_in_the_measured_speeds_moves_no_stream():
 def test_the_choices_of_one_request_prefill_its_prompt_once():
     held, asked = {0: 0, 1: 0}, job("a", 20_000)
     first = Route(asked, held).choose([ring(0), ring(1)])
-    reading = Candidate(ring(first, waiting_rows=20_000).status, 1)
+    told = ring(first, waiting_rows=20_000)
+    reading = Candidate(told.status, 1, told.speed)
     assert Route(asked, held).choose([reading, ring(1 - first)]) == first

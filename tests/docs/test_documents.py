@@ -22,6 +22,7 @@ DOCUMENTS = [
 ENTRIES = sorted(ROOT.glob("journal/*.md"))
 BUGS = sorted(ROOT.glob("journal/bugs/*.md"))
 UNMENDED = ("open", "partly mended")
+MOST_WORDS = {"README.md": 1_100, "docs/*.md": 20_000}
 
 
 def missing_files(text: str, folder: Path) -> list[str]:
@@ -74,6 +75,12 @@ def test_every_link_leads_somewhere(page):
     assert missing_files(text, page.parent) + missing_sections(text, page) == []
 
 
+@pytest.mark.parametrize("pages", MOST_WORDS)
+def test_the_manual_stays_short(pages):
+    """Words are counted as `wc -w` counts them."""
+    assert 0 < sum(len(page.read_text().split()) for page in ROOT.glob(pages)) <= MOST_WORDS[pages]
+
+
 def test_the_architecture_shows_the_table_of_states():
     text = " ".join((ROOT / "docs/architecture.md").read_text().split())
     for state, policy in POLICIES.items():
@@ -98,12 +105,13 @@ def state_of(bug: Path) -> str | None:
     return found and found[1]
 
 
-def test_every_bug_is_in_the_index_and_each_open_one_in_the_readme():
-    index, readme = (ROOT / "journal/bugs/README.md").read_text(), (ROOT / "README.md").read_text()
+def test_every_bug_is_in_the_index_and_each_open_one_in_the_known_issues():
+    index = (ROOT / "journal/bugs/README.md").read_text()
+    known = (ROOT / "docs/known-issues.md").read_text()
     unmended = [bug for bug in BUGS if state_of(bug) in UNMENDED]
 
     assert [bug.name for bug in BUGS if f"]({bug.name})" not in index] == ["README.md"]
-    assert [bug.name for bug in unmended if f"](journal/bugs/{bug.name})" not in readme] == []
+    assert [bug.name for bug in unmended if f"](../journal/bugs/{bug.name})" not in known] == []
 
 
 def test_the_index_has_each_bugs_own_state_and_just_the_open_ones_are_expected_to_fail_or_measured():

@@ -1,6 +1,7 @@
-"""A folder of the source can be taken in at a glance, and no test file depends on another."""
+"""No folder of the source is crowded, lint excuses no import, and no test file depends on another."""
 
 import re
+import tomllib
 from collections import Counter
 from pathlib import Path
 
@@ -29,3 +30,9 @@ def test_no_folder_of_the_source_is_crowded():
     sizes = Counter(str(file.parent.relative_to(ROOT)) for file in ROOT.glob("src/**/*.py"))
 
     assert [folder for folder, size in sizes.items() if size > MAX_FILES_IN_A_FOLDER] == []
+
+
+def test_lint_excuses_no_import():
+    contracts = tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["importlinter"]["contracts"]
+
+    assert contracts and [each["name"] for each in contracts if "ignore_imports" in each] == []

@@ -68,7 +68,9 @@ def allows(model: ServedModel, grammar: Grammar | str, text: str) -> bool:
 
 def check_room_in_a_cache_of_64(gateway: ScriptedGateway, path: str, **body) -> None:
     request = ROUTES[path].prepare(json.dumps(body).encode(), gateway.model, None)
-    AdmissionControl(SimpleNamespace(cache_slots=[64]), gateway.model.context).check_room(request)
+    AdmissionControl(SimpleNamespace(cache_slots=[64], regrown_slots=0), gateway.model.context).check_room(
+        request
+    )
 
 
 EVERYWHERE = {"<|endoftext|>", "<|user|>", "<|system|>", "<tool_call>", "<tool_response>", "[INST]"}

@@ -42,7 +42,7 @@ class ScriptedStream:
         self._tokens, self._sampling = tokens, job.sampling
         self._scored = () if is_resumed or job.sampling.prompt_logprobs is None else job.prompt[1:]
 
-    async def read(self, wait_s: float, at_once=None) -> Progress:
+    async def read(self, wait_s: float, at_once=None, left_s=None) -> Progress:
         for _ in range(self.slowness):
             await asyncio.sleep(0)
         tokens, self._tokens = self._tokens, ()
@@ -64,7 +64,7 @@ class ScriptedGateway:
         self.model, self.tokens = model, list[int]()
         self.coming_slots: Sequence[int] = ()  # Of rings that are heard of only as a stream is accepted.
         self.age_s = 0.0  # Of each request, once it has been parsed. An old one has a slow ring.
-        self.ring_count, self.cache_slots = 0, ()
+        self.ring_count, self.cache_slots, self.regrown_slots = 0, (), 0
         self.out_of_time, self.has_closed_a_stream = asyncio.Event(), asyncio.Event()
         self.check_schema = _check_schema
         self._admissions = AdmissionControl(self, model.context)

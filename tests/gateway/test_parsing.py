@@ -82,6 +82,11 @@ def test_a_bad_request_is_refused_by_the_name_of_its_field(field, fields):
     assert str(refusal.value).startswith(f"{field}: ")
 
 
+def test_too_many_stop_strings_are_told_the_limit():
+    with pytest.raises(ApiError, match="at most 16"):
+        parse(stop=[f"s{at}" for at in range(17)])
+
+
 def test_a_request_may_fill_the_context_exactly():
     assert parse(prompt=[1] * 8000, max_tokens=192).prompts[0].job.max_tokens == 192
 

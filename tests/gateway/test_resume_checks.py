@@ -35,6 +35,23 @@ def test_a_resumed_answer_has_the_room_that_it_began_with(gateway, began_under, 
     assert gateway.terms.room_slots == room >= least_room and again == committed
 
 
+@pytest.mark.parametrize(
+    ("prompt_tokens", "max_tokens", "status"), [(200, 1, 503), (100, 156, 503), (100, 157, 400)]
+)
+def test_a_request_that_only_the_whole_ring_would_hold_may_be_sent_again(
+    gateway, prompt_tokens, max_tokens, status
+):
+    gateway.cache_slots, gateway.regrown_slots = [128], 256
+
+    reply = gateway.http.post(
+        "/v1/completions", json={"prompt": [5] * prompt_tokens, "max_tokens": max_tokens}
+    )
+
+    code = "cache_too_small" if status == 503 else "context_length_exceeded"
+    assert (reply.status_code, reply.json()["error"]["code"]) == (status, code)
+    assert ("retry-after" in reply.headers) == (status == 503)
+
+
 def test_a_completion_that_had_to_fit_keeps_its_room_even_by_its_tokens_alone(gateway):
     gateway.cache_slots = [128]
 

@@ -38,6 +38,20 @@ def test_an_agents_history_keeps_the_models_format_and_its_order(name, shape):
     assert said == sorted(said, key=text.index)
 
 
+def test_a_template_that_asks_for_calls_but_shows_only_text_keeps_its_own_words_for_tools(served):
+    """As SmolLM3's does."""
+    model = served(QWEN.replace("in message.tool_calls", "in []"))
+
+    first, second = (prompt(model, messages=messages_of(shape), tools=TOOLS) for shape in ("SU", "SUWT"))
+
+    assert second.startswith(first + 'kept_2_\n<tool_call>\n{"name": "f", "arguments": {}}\n</tool_call>')
+    assert "# tool:\nkept_3_" in second
+    thoughtful = [*messages_of("U"), CALL | {"reasoning": "Hm."}, *messages_of("T")]
+    assert "# assistant:\n<think>\nHm.\n</think>\n<tool_call>" in prompt(
+        model, messages=thoughtful, tools=TOOLS
+    )
+
+
 def test_harmony_is_asked_for_its_own_calls_even_in_plain_words(served):
     source = (FOLDER / f"{GPT_OSS}.jinja").read_text().replace("= tool_call.function", "= {}")
     fields = {"messages": messages_of("UCT"), "tools": TOOLS}

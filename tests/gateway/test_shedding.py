@@ -4,7 +4,9 @@ import asyncio
 import json
 import socket
 import time
+from collections import Counter
 from contextlib import ExitStack
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -12,8 +14,10 @@ from msgspec.structs import replace
 from relay.front.http.plain_port import PlainPort
 from relay.front.http.shedding import FEW_REQUESTS, LEAST_ROOM, RETRY_AFTER_S, Room, Shedding
 from relay.front.streams.pending_requests import HeldStream
+from relay.front.streams.wake_queue import MOST_NEW_A_PASS, WakeQueue
 from relay.gateway.event_loop import LAGS_KEPT, Lateness
 from tests.gateway.paper_cells import PaperCells, conversation
+from tests.known_issues.marks import known_issue
 
 CHAT, MESSAGES = "/v1/chat/completions", "/v1/messages"
 
@@ -145,6 +149,17 @@ def test_the_plain_port_serves_nobody_who_hung_up_in_its_queue():
     assert b"dead" not in heard
 
 
+def test_a_pass_that_a_flood_has_made_long_serves_every_stream_and_only_some_of_the_flood():
+    queue, woken = WakeQueue(), Counter[str]()
+    for _ in range(1500):
+        queue.add(partial(woken.update, ["stream"]))
+        queue.add_new(partial(woken.update, ["flood"]), "flood")
+
+    queue.wake(waited_s=0.1)
+
+    assert woken == {"stream": 1500, "flood": MOST_NEW_A_PASS}
+
+
 def test_new_streams_avoid_a_late_cell_and_are_shed_only_once_all_are_late():
     cells = PaperCells([4, 4], fronts=1)
     ((front, spec),) = cells.fronts.items()
@@ -161,3 +176,12 @@ def test_new_streams_avoid_a_late_cell_and_are_shed_only_once_all_are_late():
     assert {each.cell.order.id for each in streams} == {"1"} and not front.table.are_all_late(cells.now_s)
     fall_behind("1")
     assert front.table.are_all_late(cells.now_s)
+
+
+@known_issue("H2260")
+def test_a_tenant_with_a_few_more_streams_is_not_refused_in_anothers_flood() -> None:
+    (room := room_with(2 * LEAST_ROOM)).count("steady", FEW_REQUESTS, "quiet")
+
+    room.see(0.1, is_late=True)
+
+    assert room.takes(0.1, "quiet" if room.is_quiet("steady") else "other")

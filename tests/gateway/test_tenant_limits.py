@@ -23,7 +23,7 @@ from relay.accounts.limiter import (
     Ruling,
     Use,
 )
-from relay.accounts.limits import Hold, Limits, over_limit
+from relay.accounts.limits import UNTOLD_SHARE, WHOLE_EVERY_S, Hold, Limits, over_limit
 from relay.backend.interface import Sampling
 from relay.cluster.keys.key_commands import set_tenants
 from relay.cluster.keys.keyring import Keyring
@@ -35,6 +35,7 @@ from relay.gateway.protocol.grants import Grant
 from relay.gateway.protocol.messages import Start
 from relay.placement.record import Record
 from relay.ring.messages import Job
+from tests.known_issues.marks import known_issue
 
 
 def test_settings_that_were_changed_apart_merge_in_any_order_and_demand_no_key():
@@ -617,6 +618,38 @@ def test_a_tenants_minute_outlives_a_change_of_rate_limiter(monkeypatch, every_s
     assert worst_minute(monkeypatch, change, tokens_per_s) <= 1.3 * 60_000
 
 
+@pytest.mark.parametrize(("limit", "most_uses"), [(10**9, 800), (500_000, 4000), (80_000, 10_000)])
+def test_streams_are_told_of_as_seldom_as_keeps_their_tenants_count_close(monkeypatch, limit, most_uses):
+    """A hundred of them, at 12 tokens a second for 50 s, in a hundred calls."""
+
+    class Counted(RateLimiter):
+        async def __call__(self, call: Call) -> Ruling:
+            uses.extend(call.uses)
+            ruling = self.limiter.hear(call, clock.now_s)
+            counted.extend(sum(each.minute) for each in ruling.loads.values())
+            return ruling
+
+    async def story(held: ExitStack) -> None:
+        limits, job = Limits(rate_limiter, rate_limiter.look_up), Job("acme", (1,), 10**4, Sampling(1))
+        start = Start(1, (), job, (), Label(), is_carried=True)
+        holds = [held.enter_context(limits.holding(start)) for _ in range(100)]
+        for tick in range(100):
+            clock.now_s = tick / 2
+            for hold in holds:
+                hold.record = Record(job, [1] * 6 * tick, 0, 0)
+                hold.pace.sent = 6 * tick
+            await limits._call(clock.now_s)
+            assert 0 <= 600 * tick - counted[-1] <= UNTOLD_SHARE * limit
+
+    clock, uses, counted = SimpleNamespace(now_s=0.0, monotonic=lambda: clock.now_s), list[Use](), list[int]()
+    monkeypatch.setattr("relay.accounts.limits.time", clock)
+    rate_limiter = Counted(tokens_per_minute=limit)
+    with ExitStack() as held:
+        asyncio.run(story(held))
+
+    assert len(uses) <= most_uses
+
+
 def test_a_first_limit_counts_the_streams_that_are_open():
     async def story(limits: Limits, held: ExitStack) -> list[bool]:
         assert await starts(limits, held)
@@ -625,6 +658,29 @@ def test_a_first_limit_counts_the_streams_that_are_open():
 
     rate_limiter = RateLimiter()
     assert with_a_coordinator(rate_limiter, story) == [True, False]
+
+
+def test_a_limit_that_is_lifted_and_set_again_counts_the_streams_that_are_open():
+    class Beside(RateLimiter):
+        """Another tenant's limit keeps the calls coming."""
+
+        def look_up(self, name: str) -> Tenant:
+            return self.tenant if name == "acme" else Tenant(name, max_streams=9)
+
+    async def story(held: ExitStack) -> list[int]:
+        limits, counted = Limits(rate_limiter, rate_limiter.look_up), []
+        for name in ("acme", "acme", "acme", "other"):
+            start = Start(1, (), Job(name, (1,), 9, Sampling(1)), (), Label(), is_carried=True)
+            held.enter_context(limits.holding(start))
+        for at_s, most in ((0, 3), (1, 3), (WHOLE_EVERY_S + 1, None), (WHOLE_EVERY_S + 2, 3)):
+            rate_limiter.tenant = Tenant("acme", max_streams=most)
+            await limits._call(at_s)
+            counted.append(rate_limiter.limiter._streams["acme"])
+        return counted
+
+    rate_limiter = Beside()
+    with ExitStack() as held:
+        assert asyncio.run(story(held)) == [3, 3, 0, 3]
 
 
 def test_a_debt_outlives_a_change_of_rate_limiter():
@@ -658,3 +714,12 @@ def test_a_tenant_is_refused_just_when_it_has_its_streams_however_they_move_betw
             del held[: rng.randrange(1, 4)]
         for name, held in coordinators.items():
             rate_limiter.tell(name, at_s, *held)
+
+
+@known_issue("H2260")
+def test_a_large_resume_does_not_take_its_tenant_far_past_its_limit() -> None:
+    limiter, tokens = RateLimiter(tokens_per_minute=(limit := 600)), 5005
+
+    used = 0 if limiter.refusal(limiter.resume(tokens), 60) else tokens
+
+    assert used <= 1.3 * limit

@@ -5,6 +5,7 @@ import pytest
 from relay.front.prompt.served_model import ServedModel
 from tests.gateway.conversations import CHECKPOINT
 from tests.gateway.scripted import ScriptedGateway
+from tests.known_issues.marks import known_issue
 
 PROMPT = list(range(100, 199))
 BODY = {"prompt": PROMPT, "truncate_prompt_tokens": -1, "max_tokens": 4, "seed": 1, "return_token_ids": True}
@@ -78,3 +79,13 @@ def test_such_a_stream_goes_on_with_its_first_room_if_its_prompt_fits(gateway):
     reply = gateway.http.post("/v1/completions", json=BODY | {"resume": resume})
 
     assert (reply.status_code, gateway.terms.room_slots) == (200, 64)
+
+
+@known_issue("H2260")
+def test_a_stream_whose_prompt_may_be_cut_is_resumed_by_its_tokens_alone() -> None:
+    gateway = ScriptedGateway(ServedModel(CHECKPOINT))
+    gateway.tokens, gateway.cache_slots = [7, 8, 9, 10], [CHECKPOINT.config.context]
+
+    reply = gateway.http.post("/v1/completions", json=BODY | {"resume": {"token_ids": [7]}})
+
+    assert reply.status_code == 200

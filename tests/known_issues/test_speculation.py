@@ -13,6 +13,7 @@ from relay.testbed.profile import load_profile
 from relay.testbed.traffic.workload import Request
 from tests.known_issues.marks import known_issue
 from tests.simulator.floor import FLOOR, draw, on_over_off, one_pair
+from tests.simulator.siblings import hard_on_over_off
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
@@ -22,6 +23,11 @@ def test_short_answers_keep_up_with_off_on_every_ring_and_in_every_pair():
     """Any change may spare one of these, so they count together."""
     assert min(on_over_off(draw(12064))) >= FLOOR
     assert all(min(one_pair(draw(10073), arrivals)) >= FLOOR for arrivals in range(40))
+
+
+@known_issue("F2123")
+def test_a_hard_answer_that_ends_long_before_its_max_tokens_keeps_up_with_off():
+    assert hard_on_over_off(20) >= FLOOR
 
 
 def traces(kind: str, seeds: range, prompt_tokens: int, hit_rate: float) -> list[Trace]:

@@ -3,7 +3,6 @@
 import json
 import math
 import shutil
-from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -13,7 +12,7 @@ from msgspec.structs import replace
 from safetensors.torch import load_file, save_file
 
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
-from relay.model.gguf_header import read_header
+from relay.model.gguf.header import read_header
 from relay.model.hugging_face import read_config
 from tests.model.checkpoints import (
     CONFIGS,
@@ -59,7 +58,7 @@ def as_transformers_has_it(fields):
 def test_a_published_config_is_read_as_transformers_reads_it(name):
     fields = PUBLISHED[name]
     theirs = as_transformers_has_it(
-        fields | {"model_type": fields["model_type"].replace("kimi_k2", "deepseek_v3")}
+        fields | {"model_type": {"kimi_k2": "deepseek_v3"}.get(fields["model_type"], fields["model_type"])}
     )
 
     assert read_config(fields, ()) == read_config(theirs, ())
@@ -82,14 +81,17 @@ def test_a_field_that_nobody_knows_is_refused_by_name(name, within):
 def test_a_field_that_is_left_out_has_the_default_of_transformers(name, absent):
     fields = {field: value for field, value in fields_of(name).items() if field != absent}
 
-    with suppress(KeyError):  # Opening a checkpoint makes a refusal of that.
-        assert read_config(fields, ()) == read_config(as_transformers_has_it(fields), ())
+    try:
+        ours = read_config(fields, ())
+    except CheckpointError as error:
+        assert "lacks the field" in str(error)
+    else:
+        assert ours == read_config(as_transformers_has_it(fields), ())
 
 
 @pytest.mark.parametrize(
     ("name", "fields"),
     [
-        ("qwen3", {"rope_scaling": YARN}),
         ("qwen3", {"is_causal": False}),
         ("qwen3", {"auto_map": {"AutoModelForCausalLM": "mine.Model"}}),
         ("qwen3", {"layer_types": ["full_attention", "sliding_attention"]}),
@@ -123,6 +125,9 @@ def test_an_option_that_relay_lacks_is_refused(name, fields):
         ("qwen3", {"tie_word_embeddings": True}),  # But it has its own head.
         ("mistral", {"layer_types": ["full_attention", "sliding_attention"]}),
         ("qwen3_moe", {"hidden_act": "gelu_pytorch_tanh"}),
+        ("qwen3", {"hidden_act": "gelu_new"}),
+        ("qwen3", {"hidden_act": "swish"}),
+        ("qwen3_5", {"rope_parameters": YARN | {"partial_rotary_factor": 0.25}}),
         ("deepseek_v3", {"hidden_act": "gelu_pytorch_tanh"}),
     ],
     ids=str,

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
-from relay.model.gguf_header import read_header
+from relay.model.gguf.header import read_header
 from tests.model.checkpoints import CONVERTED
 from tests.model.gguf_writer import copy_gguf
 

@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 from relay.backend.interface import NonFiniteError
 from relay.backend.layers import LayerRange
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
-from relay.model.gguf_header import read_header
+from relay.model.gguf.header import read_header
 from tests.model.checkpoints import CONVERTED, IN_GGUF, random_model
 from tests.model.folders import save_in_fp8, save_in_mxfp4
 from tests.model.gguf_writer import write_gguf
@@ -23,7 +23,7 @@ from tests.model.steps import feed
 
 ODD_NUMBERS = [-(2**40), -1, 0, 1, 3, 16, 2**31, 2**62, 10**400, -0.5, 1e-300, 1e300, math.inf, math.nan]
 ODD_VALUES = [*ODD_NUMBERS, None, True, "", "16", [], [1], ["sliding_attention"] * 99, {}, {"factor": 0}]
-MODELS = ["llama3", "qwen3_moe", "gemma3", "qwen3_5_moe", "gpt_oss", "deepseek_v3"]
+MODELS = ["llama3", "qwen3_moe", "gemma3", "gemma4_moe", "devstral", "qwen3_5_moe", "gpt_oss", "deepseek_v3"]
 
 
 def run_unless_refused(path: Path) -> None:

@@ -17,7 +17,8 @@ from relay.model.stored import KINDS
 from tests.model import specification
 from tests.model.processors import PROCESSORS
 from tests.model.shapes import EVERY_CONFIG, PLAIN, mixed
-from tests.model.steps import feed, rows_of, same_bits, some_tokens
+from tests.model.specification import specified
+from tests.model.steps import feed, run, same_bits, some_tokens
 
 
 def multiply(kind, stored, x, processor=NATIVE, *, rotated=False):
@@ -152,18 +153,6 @@ def test_rotation_does_not_hide_a_broken_input_or_weight(broken, processor):
     assert finite.tolist() == [[True, False], [False, False]]
 
 
-def specified(checkpoint, states):
-    for layer in range(checkpoint.config.layers):
-        states = specification.Layer(checkpoint, layer)(states)
-    return states
-
-
-def run(checkpoint, states, processor=NATIVE):
-    model = LayerRange(checkpoint, range(checkpoint.config.layers), len(states) + 16, processor=processor)
-    sequence, _ = model.open(len(states), [])
-    return model.run(rows_of(*((sequence, slot, 1) for slot in range(len(states)))), states)
-
-
 @pytest.fixture(scope="module", params=[*EVERY_CONFIG, "unnormalised"])
 def example(request):
     checkpoint = mixed(
@@ -183,7 +172,7 @@ def test_layers_of_mixed_types_have_the_specified_bits(example, processor):
 
 @pytest.mark.long
 @pytest.mark.untimed
-@pytest.mark.parametrize("name", ["sinks", "hybrid", "latent"])
+@pytest.mark.parametrize("name", ["sinks", "two_heads", "hybrid", "latent", "sparse"])
 def test_layers_in_int8_have_the_specified_bits(name):
     checkpoint = mixed(EVERY_CONFIG[name]).quantized("int8")
     states = np.random.default_rng(0).standard_normal((40, 256), np.float32)
@@ -205,7 +194,7 @@ def test_the_toys_layers_have_the_specified_bits(toy, quantize):
 @pytest.mark.parametrize("cache", ["auto", "int8"])
 def test_attention_over_several_segments_has_the_specified_bits(cache):
     config = replace(PLAIN, layers=1, width=160, mlp_width=32, heads=1, key_heads=1, head_width=32)
-    checkpoint = RandomCheckpoint(config, lambda _: "Q8_0").with_cache(cache)
+    checkpoint = RandomCheckpoint(replace(config, qkv_bias=True), lambda _: "Q8_0").with_cache(cache)
     states = np.random.default_rng(0).standard_normal((530, 160), np.float32)
     set_threads(3)
 

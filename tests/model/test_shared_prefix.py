@@ -3,11 +3,10 @@
 import numpy as np
 import pytest
 
-from relay.backend.interface import PAGE_SLOTS
+from relay.backend.interface import PAGE_SLOTS, SEGMENT_POSITIONS
 from relay.backend.kernels.attention_plan import plan_reads
 from relay.backend.layers import LayerRange, kernel_rows, set_threads
 from relay.backend.tiles.compiler import NATIVE
-from relay.backend.weights import SEGMENT_POSITIONS
 from tests.model.shapes import EVERY_CONFIG, PLAIN, mixed
 from tests.model.steps import feed, rows_of, same_bits, some_tokens
 

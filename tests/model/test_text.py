@@ -178,7 +178,7 @@ def test_an_end_token_beyond_the_vocabulary_is_left_out(tmp_path):
     ("fields", "complaint"),
     [
         ({"model": "gpt2"}, "has no tokenizer.ggml.pre"),
-        ({"model": "gpt2", "pre": "dbrx"}, "gpt2/dbrx is not supported"),
+        ({"model": "gpt2", "pre": "bloom"}, "gpt2/bloom is not supported"),
         ({"tokens": ["a", *(f"t{token}" for token in range(99)), "a"]}, "'a' as both 0 and 100"),
     ],
 )

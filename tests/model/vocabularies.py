@@ -3,7 +3,7 @@
 from tokenizers import AddedToken, Tokenizer, decoders, models, normalizers
 
 from relay.model.checkpoint import TOY
-from relay.model.gguf_tokenizer import SPACE
+from relay.model.gguf.tokenizer import SPACE
 
 
 def byte_level():

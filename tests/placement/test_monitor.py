@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.placement.monitor import Monitor
 from relay.placement.stragglers import Stragglers
-from relay.placement.timing import Timing
+from relay.placement.timing import HEARTBEAT_S, AwakeClock, Timing
 from relay.ring.messages import Cost, Load, Work
 from relay.store.copies import Backup
 
@@ -66,3 +66,12 @@ def test_a_new_generation_is_credited_with_what_its_new_stage_was_said_to_hold(w
     before.on_status(replace(before.status, loads=(Load(COST, backup=backup),) * 4), None, 0)
     monitor.begin_generation(replace(PLAN, generation=2, stages=stages), 0)
     assert monitor.rings[0].inherited == {1: share}
+
+
+def test_a_long_pass_of_its_own_loop_is_no_silence_of_the_rings():
+    clock = AwakeClock()
+    began_s = clock.beat(HEARTBEAT_S)
+    busy_s = [clock.at(HEARTBEAT_S + n / 100) for n in range(500)]
+    assert busy_s == sorted(busy_s)
+    assert (beat_s := clock.beat(5.1)) - began_s < Timing().unheard_s
+    assert clock.beat(5.2) - beat_s == pytest.approx(HEARTBEAT_S)

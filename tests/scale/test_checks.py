@@ -11,9 +11,11 @@ from relay.backend.interface import Sampling
 from relay.backend.reference import decode, whole_model
 from relay.model.checkpoint import open_checkpoint
 from tools.scale.clients import Chat, Clients
+from tools.scale.cluster import Lost
 from tools.scale.options import Pace, Traffic
 from tools.scale.outcomes import Evidence, Outcome, bystanders, summary, usage_check
 from tools.scale.real_rings import is_real_or_hollow
+from tools.scale.run import unconcerned
 from tools.scale.tokens import answer, first_token
 
 SEED, LENGTH = 7, 12
@@ -84,6 +86,11 @@ def test_a_bystander_that_pauses_at_a_loss_shows_in_the_speed_that_is_kept():
     assert bystanders([paused], lost_s=10, span_s=2)["speed_kept"] == 0.5
 
 
+def test_a_bystander_counts_though_its_client_took_no_sample_in_the_second_of_the_loss():
+    across, ended, later = (Outcome(SEED, 0, held={at: 10, at + 2: 30}) for at in (9, 7, 11))
+    assert bystanders([across, ended, later, Outcome(SEED, 0)], lost_s=10, span_s=2)["streams"] == 1
+
+
 @pytest.mark.long
 @pytest.mark.untimed
 def test_a_stream_that_moved_to_a_real_ring_and_back_passes_and_a_wrong_token_there_does_not():
@@ -119,3 +126,16 @@ def test_a_surge_excuses_only_its_own_refusals(sent_s, troubles):
     extra = Outcome(SEED, 5, is_extra=True, troubles=["429 full"], refused_s=9)
 
     assert summary([Outcome(SEED, sent_s, troubles=troubles), extra])["cut"] == 1
+
+
+def test_a_loss_leaves_as_bystanders_the_streams_that_had_begun_elsewhere():
+    lost, lost_s, held = Lost(seeds={1}, urls=["lost"]), 100, {99: 4, 100: 8, 101: 12}
+    on_the_ring = Outcome(1, 90, urls=["sound"], first_token_s=91, held=held)
+    on_the_gateway = Outcome(2, 90, urls=["lost", "sound"], first_token_s=91, held=held)
+    not_yet_begun = Outcome(3, 99, urls=["sound"], first_token_s=101, held=held)
+    elsewhere = Outcome(4, 90, urls=["sound"], first_token_s=91, held=held)
+
+    others = unconcerned([on_the_ring, on_the_gateway, not_yet_begun, elsewhere], lost, lost_s)
+
+    assert others == [elsewhere]
+    assert bystanders(others, lost_s, 1)["streams"] == 1

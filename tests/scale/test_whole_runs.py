@@ -32,5 +32,7 @@ def test_no_stream_is_wrong_or_cut_through_a_loss(loss, gateways):
         0,
         0,
     )
-    assert 0 < figures["others"]["streams"] < figures["most_at_once"]  # So the loss did concern some.
-    assert figures["resumed"] or loss == "stage"
+    assert figures["others"]["streams"] < figures["most_at_once"]  # So the loss did concern some.
+    if loss == "gateway":  # A lost stage may concern all: a twin takes a stalled ring's streams.
+        assert figures["others"]["streams"] > 0
+        assert figures["resumed"]

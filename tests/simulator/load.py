@@ -24,6 +24,15 @@ def job(rng: Random, tenant: str, prompt_tokens: int = PROMPT_TOKENS, max_tokens
     return Job(tenant, prompt, max_tokens, Sampling(rng.getrandbits(64)))
 
 
+def busy_ring(streams: int, row_s: float) -> tuple[Simulation, list[Stream]]:
+    """It has no spare, and its streams are just past their prompts of 400 tokens."""
+    sim = cluster(row_s, spares=0)
+    started = [sim.submit_job(job(sim.rng, "a", 400, 100), retries=False) for _ in range(streams)]
+    sim.run_until(lambda: all(each.tokens for each in started))
+    sim.run_for(1)
+    return sim, started
+
+
 def wait_s(stream: Stream) -> float:
     return stream.arrivals_s[0] - stream.sent_s
 

@@ -32,6 +32,10 @@ def test_a_pool_that_runs_the_wrong_weights_is_caught() -> None:
 class LossAfterTheSwitch(ChangeRun):
     """Its only faults: as each new pool opens, a machine of its only ring loses power."""
 
+    def replaces_next(self) -> bool:
+        """A seed's draws depend on timing, and may hold no replacement at all."""
+        return super().replaces_next() or not self.faults
+
     def record(self, gateway: GatewayMachine, change: Catalog, what: str) -> None:
         before, gateway.roster = self.roster.catalog, gateway.roster.merge(Roster(catalog=change))
         for id in before.unconfirmed.keys() - self.roster.catalog.unconfirmed.keys():

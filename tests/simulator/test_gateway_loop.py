@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from relay.backend.interface import Sampling
 from relay.coordinator.fronts import MANY_STREAMS
-from relay.front.coordinators import WAKES_A_PASS
+from relay.front.streams.wake_queue import WAKES_A_PASS
 from relay.gateway.interface import StreamError
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig

@@ -10,7 +10,6 @@ from relay.backend.interface import Sampling
 from relay.ring.messages import Job
 from relay.speculation.config import SpeculationConfig
 from relay.testbed.profile import load_profile
-from tests.known_issues.marks import known_issue
 from tests.simulator.prompts import LAYER_ROW_S, LAYERS_A_STAGE, TOKENS, text
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
@@ -54,7 +53,7 @@ def test_a_prompt_takes_little_more_than_one_stages_work(kinds):
 
 @pytest.mark.parametrize(
     ("stages", "kinds"),
-    [pytest.param(1, "attention", marks=known_issue("T1682")), (4, "attention"), (4, "hybrid")],
+    [(1, "attention"), (4, "attention"), (4, "hybrid")],
 )
 def test_prompts_that_come_together_finish_in_turn_and_a_chat_overtakes_them(stages, kinds):
     sim = dear(stages, kinds)

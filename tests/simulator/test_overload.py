@@ -10,7 +10,6 @@ from relay.placement.placements import Send
 from relay.ring.messages import Job, Submit
 from relay.testbed.emulator.network import Impairment
 from relay.testbed.profile import Profile
-from tests.known_issues.marks import known_issue
 from tests.simulator.floods import assert_no_error_after_a_200, assert_refuses_only_as_full_and_in_time
 from tests.simulator.load import (
     OUTPUT_TOKENS,
@@ -41,7 +40,7 @@ def offer(sim: Simulation, per_s: float, for_s: float, tenants: int = 1) -> list
 
 @pytest.mark.parametrize(
     ("standby", "tenants"),
-    [(False, 1), (False, 20), pytest.param(False, 10**6, marks=known_issue("T1681")), (True, 20)],
+    [(False, 1), (False, 20), (False, 10**6), (True, 20)],
 )
 def test_four_times_the_capacity_costs_no_completions_and_starts_no_remedy(standby, tenants):
     sim, capacity = cluster(standby=standby, max_queue_s=5), CAPACITY * (1 + standby)

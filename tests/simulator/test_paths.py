@@ -2,10 +2,11 @@
 
 import pytest
 
+from relay.cluster.plan import Forwarded
 from relay.coordinator.monitoring.path_notices import path_notices
 from tests.simulator.stories import assert_unnoticed
 from tools.simulator import Simulation
-from tools.simulator.random_run import FIRST_FORWARDING_SEED
+from tools.simulator.random_run import FIRST_FORWARDING_SEED, FIRST_ROUTING_SEED
 from tools.simulator.seeds import try_seed
 
 pytestmark = pytest.mark.long
@@ -48,6 +49,16 @@ def test_a_pair_that_no_path_joins_is_named() -> None:
     sim.run_until(lambda: f"{hop[1]} does not hear {hop[0]}" in notices(sim), limit_s=3)
 
 
+def test_a_closed_port_is_named_once_though_its_links_work() -> None:
+    sim = Simulation(spares=0)
+    gateway, closed = sim.gateways["gateway-0"], sim.plans[0].stages[2].worker
+    links = [Forwarded(closed, closed.name, round_trip_ms) for round_trip_ms in (40, 100)]
+
+    [notice] = path_notices(gateway.view, gateway.membership.member.peer, links, ())
+
+    assert notice.startswith(f"The port of {closed.name} ({closed.address}) is closed")
+
+
 def test_a_wrong_clock_is_named() -> None:
     sim = Simulation(spares=0)
 
@@ -66,6 +77,12 @@ def test_workers_that_can_only_dial_run_every_stage_and_come_back_to_one() -> No
     assert_unnoticed(sim, longest_gap_s=10)
 
 
-@pytest.mark.parametrize("seed", range(FIRST_FORWARDING_SEED, FIRST_FORWARDING_SEED + 12, 2))
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *range(FIRST_FORWARDING_SEED, FIRST_FORWARDING_SEED + 12, 2),
+        *range(FIRST_ROUTING_SEED, FIRST_ROUTING_SEED + 8, 2),
+    ],
+)
 def test_random_faults_with_forwarding_break_no_promise(seed: int) -> None:
     assert not isinstance(outcome := try_seed(seed), str), outcome

@@ -10,7 +10,7 @@ from relay.control.planner.footprint import Footprint
 from relay.control.planner.settings import Settings
 from relay.gateway.errors import ApiError
 from relay.placement.terms import Reason
-from tests.simulator.load import cluster, job, longest_gap_s
+from tests.simulator.load import busy_ring, cluster, job, longest_gap_s
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 from tools.simulator.simulation import LAYER_BYTES, PAGE_BYTES
@@ -60,6 +60,35 @@ def test_a_ring_shrinks_under_its_streams_and_grows_back_as_it_was(lost, names_s
     assert len(generations) == 2 and longest_gap_s(streams) < 2
 
 
+@pytest.mark.parametrize(
+    ("power_loss", "row_s", "least_s", "most_s"),
+    [(False, 1600e-6, 0, 1.5), (True, 1200e-6, 3.8, 5), (True, 560e-6, 10, 12)],
+)
+def test_a_ring_waits_for_its_machine_only_as_long_as_its_streams_can_afford(
+    power_loss, row_s, least_s, most_s
+):
+    sim, streams = busy_ring(10, row_s)
+
+    sim.crash(sim.stage(1), power_loss=power_loss)
+    lost_s = sim.clock.now_s
+    sim.run_until(lambda: len(ring(sim)) == 3)
+
+    assert least_s < sim.clock.now_s - lost_s < most_s
+    assert_exact(sim, streams)
+    assert longest_gap_s(streams) < 20
+
+
+def test_a_busy_ring_sits_out_a_pause_of_3_s():
+    sim, streams = busy_ring(10, 1600e-6)
+    generation = sim.plans[0].generation
+
+    (process := sim.node(sim.stage(1)).process).pause()
+    sim.clock.after(3, process.resume)
+
+    assert_exact(sim, streams)
+    assert sim.plans[0].generation == generation and longest_gap_s(streams) < 5
+
+
 def shrunken(**settings) -> tuple[Simulation, str]:
     sim = without_spares(**settings)
     sim.crash(name := sim.stage(2), power_loss=True)
@@ -79,6 +108,22 @@ def test_requests_wait_for_a_new_split_that_is_slow_to_load():
 
     assert_exact(sim, streams)
     assert longest_gap_s(streams) > 6
+
+
+def test_a_short_ring_that_is_slow_to_load_is_given_up_once_its_machine_is_back():
+    sim = without_spares()
+    whole, slow = ring(sim), sim.workers[sim.stage(1)]
+    streams = [sim.submit_job(job(sim.rng, "a", 10, 60), retries=False) for _ in range(3)]
+    sim.run_for(2)
+    sim.crash(name := sim.stage(2), power_loss=True)
+    sim.run_for(5)
+    slow.engine.stall(25)
+    sim.run_until(lambda: len(ring(sim)) == 3, limit_s=10)
+
+    sim.restart(name)
+
+    sim.run_until(lambda: ring(sim) == whole, limit_s=6)
+    assert_exact(sim, streams)
 
 
 def test_a_ring_does_not_grow_before_its_stages_have_fetched_their_layers():
@@ -168,6 +213,19 @@ def with_little_to_spare(**settings) -> Simulation:
     """A ring of three has a KV cache of 14 pages."""
     pages = LAYER_BYTES // PAGE_BYTES + 14
     return without_spares(holds_any_layers=False, pages_of=lambda _: pages, **settings)
+
+
+def test_a_short_ring_tells_its_fronts_what_it_will_hold_once_it_is_whole():
+    sim = with_little_to_spare()
+    gateway = sim.gateways["gateway-0"]
+    (whole_slots,) = gateway.standing.cache_slots
+
+    sim.crash(name := sim.stage(2), power_loss=True)
+    sim.run_until(lambda: len(ring(sim)) == 3 and sim.is_whole, limit_s=20)
+    assert max(gateway.standing.cache_slots) < gateway.standing.regrown_slots == whole_slots
+
+    sim.restart(name)
+    sim.run_until(lambda: not gateway.standing.regrown_slots, limit_s=20)
 
 
 @pytest.mark.parametrize("away_s", [15, 55])

@@ -10,7 +10,6 @@ import pytest
 
 import relay
 from relay.worker.warm import warm
-from tests.known_issues.marks import known_issue
 from tools.simulator.random_run import (
     FIRST_MOVING_SEED,
     FIRST_SCARCE_SEED,
@@ -48,8 +47,9 @@ PLANTED_BUGS = {
     "a dropped ending": ("ring/stage_cache.py", "            self._live_sequences = live_sequences\n", ""),
 }
 
+TRY_SEED = "from tools.simulator.seeds import try_seed"
 FIRST_FAILURE = f"""
-from tools.simulator.seeds import try_seed
+{TRY_SEED}
 print(next((found for found in map(try_seed, range({SEEDS})) if isinstance(found, str)), "all clean"))
 """
 
@@ -102,13 +102,8 @@ def test_streams_that_wait_while_others_resume_are_not_taken_for_stalled():
     assert not isinstance(outcome := try_seed(2286), str), outcome
 
 
-@known_issue("T1680")
 def test_a_tiny_cache_gets_through_a_long_queue():
-    outcome = try_seed(7586)
-
-    if isinstance(outcome, str) and "in vain for stream" not in outcome:
-        pytest.fail(outcome)  # Only its lateness is expected.
-    assert not isinstance(outcome, str), outcome
+    assert not isinstance(outcome := try_seed(7586), str), outcome
 
 
 @pytest.mark.parametrize("seed", [2549, 8542, 9649, 4608, 6824, 5324, 8727])
@@ -134,9 +129,18 @@ def test_a_seed_replays_the_same_in_any_process():
     assert first == second
 
 
+def test_a_worker_that_dials_several_coordinators_writes_to_them_in_the_same_order_in_any_process():
+    source, script = Path(relay.__file__).parents[1], f"{TRY_SEED}; print(try_seed(31, 'hybrid').digest)"
+
+    assert python("-c", script, source=source, hash_seed=1) == python(
+        "-c", script, source=source, hash_seed=3
+    )
+
+
 def plant(folder: Path, file: str, right: str, wrong: str) -> None:
     warm()  # So that the copy brings its compiled kernels along.
-    path = shutil.copytree(Path(relay.__file__).parent, folder / "relay") / file
+    unfinished = shutil.ignore_patterns("*.partial", "*.pyc.*")  # Other tests may be compiling.
+    path = shutil.copytree(Path(relay.__file__).parent, folder / "relay", ignore=unfinished) / file
     assert path.read_text().count(right) == 1, f"{file} has changed: plant this bug anew"
     path.write_text(path.read_text().replace(right, wrong))
 
@@ -144,9 +148,7 @@ def plant(folder: Path, file: str, right: str, wrong: str) -> None:
 def test_a_lone_stage_that_would_never_draft_is_not_excused_for_being_full(tmp_path):
     plant(tmp_path, "ring/scheduling/token_budget.py", "return max(price, least, _MIN_PRICE)", "return 1e9")
 
-    report = python(
-        "-c", "from tools.simulator.seeds import try_seed; print(try_seed(5324))", source=tmp_path
-    )
+    report = python("-c", f"{TRY_SEED}; print(try_seed(5324))", source=tmp_path)
 
     assert "no reject" in report
 

@@ -3,7 +3,13 @@
 import pytest
 
 from experiments.siblings.virtual import Machine
-from tests.simulator.siblings import SLOWER, slowest_on_over_off
+from tests.simulator.siblings import (
+    SLOWER,
+    TOKENS,
+    hard_on_over_off,
+    slowest_on_over_off,
+    sustained_on_over_off,
+)
 
 pytestmark = [pytest.mark.long, pytest.mark.untimed]
 
@@ -45,3 +51,22 @@ def test_a_nearly_full_ring_does_not_stay_slow_once_speculation_rests(hit_rate, 
 @pytest.mark.parametrize("streams", [120, 128, 136])
 def test_a_full_ring_with_a_good_sibling_keeps_up_with_off(streams):
     assert slowest_on_over_off("135M", 0.85, SLOWER, streams) >= 0.95
+
+
+def test_under_a_sustained_load_the_guards_let_a_good_sibling_gain_and_the_slowest_keep_up():
+    ratios = sustained_on_over_off(150, "zen5", hit_rates=(0.6, 0.7, 0.8, 0.9))
+
+    assert ratios["median"] >= 1.1 and min(ratios.values()) >= 0.95
+
+
+def test_a_stream_that_gets_no_drafts_loses_its_loan_and_keeps_up_with_off():
+    assert hard_on_over_off(TOKENS) >= 0.95
+
+
+@pytest.mark.parametrize("claim", [0, 0.8])
+def test_a_hard_answer_keeps_up_with_off_though_it_ends_halfway(claim):
+    assert hard_on_over_off(TOKENS // 2, claim) >= 0.95
+
+
+def test_hard_streams_keep_up_with_off_on_a_ring_whose_layers_have_made_way_for_a_sibling():
+    assert sustained_on_over_off(64, "avx2", hit_rates=(0.2, 0.8, 0.8, 0.8))["slowest"] >= 0.95

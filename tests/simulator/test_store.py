@@ -448,7 +448,7 @@ def test_a_disk_with_no_room_for_all_of_a_texts_windows_keeps_the_last():
 def test_pages_expire():
     sim = after_a_turn()
     for disk in sim.disks.values():
-        disk.files = {name: (file, at_s - EXPIRY_S + 60) for name, (file, at_s) in disk.files.items()}
+        disk.restore({name: (file, at_s - EXPIRY_S + 60) for name, (file, at_s) in disk.files.items()})
     restart(sim)
     assert all(sim.disks[name].files for name in sim.workers)
     sim.run_for(60)

@@ -13,7 +13,6 @@ from relay.control.worker_records import MAX_LIVES, WorkerRecords
 from relay.coordinator.workers import WRITE_EVERY_S
 from relay.placement.timing import Timing
 from relay.transport.tls import Holder
-from tests.known_issues.marks import known_issue
 from tests.simulator.stories import assert_exact_and_freed
 from tools.simulator import Simulation
 from tools.simulator.etcd import ETCD
@@ -116,7 +115,6 @@ def test_a_coordinator_that_was_paused_gives_up_no_worker():
     assert not sim.clock.run_until(lacks_one, sim.clock.now_s + 2 * LEASE_S)
 
 
-@known_issue("T1742")
 def test_a_coordinator_that_was_paused_brings_back_no_dead_worker():
     sim = Simulation(gateway_count=2)
     (process := sim.node("gateway-1").process).pause()
@@ -222,3 +220,17 @@ def test_a_stage_is_replaced_by_the_only_gateway_that_has_etcd_though_the_other_
     sim.network.heal()
     sim.submit(range(1, 20), 20)
     assert_exact_and_freed(sim)
+
+
+@pytest.mark.parametrize("runs_on", [True, False])
+def test_two_lives_of_one_name_are_namesakes_only_if_both_run_on(runs_on):
+    records = WorkerRecords(Peer("gateway", 1, "here", "here:1"), Timing())
+    original, copy = (Peer("w", life, "here", f"host-{life}:1") for life in (1, 2))
+    for peer, age_s in ((original, 100), (copy, 0)):
+        records.take(Record(Member(peer, "worker", 1, ""), "pool", 0, age_s), now_s=0)
+
+    for now_s in range(2 * LEASE_S):
+        for peer in (original, copy) if runs_on else (copy,):
+            records.hear(peer, now_s)
+        is_told = runs_on and now_s > LEASE_S
+        assert records.namesakes(now_s) == ({original, copy} if is_told else set())

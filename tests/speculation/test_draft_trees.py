@@ -1,6 +1,7 @@
 """Which drafts the budget sends, told through a forest."""
 
 import numpy as np
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -91,7 +92,7 @@ def test_a_draft_that_would_read_its_cache_alone_stays_where_one_beside_its_root
     assert is_sent(with_root=True) and not is_sent(with_root=False)
 
 
-def test_a_dear_drafter_sends_a_chain_in_one_step_only_where_that_spares_reading_the_cache():
+def test_a_dear_drafter_makes_more_than_one_pass_before_a_step_only_where_that_spares_reading_the_cache():
     def chain(read_share: float) -> list[int]:
         def ahead(queries) -> Candidates:
             return Candidates(np.full((len(queries.draws), 1), 5000), np.full((len(queries.draws), 1), 0.9))
@@ -100,7 +101,15 @@ def test_a_dear_drafter_sends_a_chain_in_one_step_only_where_that_spares_reading
         plan = DraftBudget(0.4, levels_ahead=3).plan(planted(stream(range(4000))), terms, ahead)
         return list(plan.drafts.get(0, Drafts()).tokens)
 
-    assert len(chain(read_share=0.003)) >= 3 and chain(read_share=0.0) == []
+    assert len(chain(read_share=0.003)) >= 3 and len(chain(read_share=0.0)) == 1
+
+
+def test_a_pass_before_a_step_is_asked_about_rows_that_left_in_an_earlier_one():
+    forest = planted(stream((1, 2, 3)))
+    forest.begin_step({}, now_s=0.0)
+
+    assert not forest.queries(TERMS, row_cost=0.0).sequences
+    assert forest.queries(TERMS._replace(is_ahead=True), row_cost=0.0).sequences == [0]
 
 
 def test_a_token_that_a_drafter_names_twice_is_sent_once():
@@ -118,6 +127,24 @@ def test_nothing_grows_beside_an_accepted_draft():
     advise(forest, {6: 0.99, 8: 0}, {7: 0.99, 8: 0})
     assert forest.commit([(0, 5)], now_s=0) == [Outcome(slot=4, drafted=True)]
     assert next_step(forest).tokens == [7]
+
+
+def outlook_after(advice: dict[int, float] | None, is_sent: bool) -> float:
+    """The true token is 4."""
+    forest = planted(stream((1, 2, 3)))
+    if advice:
+        advise(forest, advice)
+    if is_sent:
+        next_step(forest)
+    forest.commit([(0, 4)], now_s=0)
+    return forest.outlook(0)
+
+
+def test_a_streams_outlook_goes_by_its_verdicts_and_by_the_chances_of_drafts_that_were_not_sent():
+    wrong, right = (outlook_after({token: 0.9}, is_sent=True) for token in (5, 4))
+    unsure, sure = (outlook_after({5: claim}, is_sent=False) for claim in (0.1, 0.9))
+
+    assert wrong < unsure < outlook_after(None, is_sent=False) < sure < right
 
 
 def test_a_true_token_matches_only_a_child_of_the_root():
@@ -139,12 +166,15 @@ def test_a_tenant_with_many_streams_does_not_take_anothers_share():
     assert len(grown(forest, sequence=30, room=40).tokens) >= 5
 
 
-def test_a_slow_stream_gets_drafts_that_fast_ones_have_made_dear():
+@pytest.mark.parametrize("price", [0.7, 1.5])
+def test_a_slow_stream_gets_drafts_that_fast_ones_have_made_dear(price):
+    """At the lower price the fast one's are sure enough, but it is braked."""
     forest = planted(stream(LOOP), stream(LOOP))
     forest.commit([(0, 1), (1, 1)], now_s=0.0)
     forest.commit([(0, token) for token in (2, 3, 1) * 14], now_s=9.0)
     forest.begin_step({0: len(LOOP) + 42, 1: len(LOOP)}, now_s=9.0)
-    forest.grow_best_first(TERMS._replace(price=1.5, mean_speed=10.0, step_s=0.01, now_s=9.0))
+    terms = TERMS._replace(price=price, mean_speed=10.0, step_s=0.01, now_s=9.0)
+    forest.grow_best_first(terms._replace(usual_speed=forest.usual_speed(terms.mean_speed, terms.now_s)))
     assert list(forest.drafts()) == [1]
 
 

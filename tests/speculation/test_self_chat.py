@@ -16,6 +16,7 @@ from relay.speculation.drafters.distilled.training.scripts import Script
 from relay.speculation.drafters.distilled.training.split import SplitModel
 from relay.speculation.drafters.distilled.training.syllabus import Syllabus
 from tests.speculation.scripts import in_two_passages
+from tools.simulator.models import tiny_checkpoint
 
 CORPUS = "the quick brown fox jumps over the lazy dog\n" * 100
 REAL_TEMPLATES = Path(__file__).parents[1] / "gateway" / "real_templates"
@@ -128,3 +129,22 @@ def test_a_chain_of_stages_plays_scripts_as_the_whole_model_would():
         assert np.array_equal(
             sample.final.levels, States.of(model.run(rows, model.embed(sample.tokens))).levels
         )
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("kinds", ["hybrid", "windowed"])
+def test_an_opening_that_most_scripts_share_changes_no_sample(kinds):
+    prompts = [[*range(1, 50), 7], [*range(1, 49)], [*range(1, 50), 8, 9], [3, 2, 1]]
+    teacher = SplitModel(tiny_checkpoint(1024, kinds).path, [range(1), range(1, 4)], 4096, 1, 2)
+
+    def written(*chosen: list[int]) -> list[tuple]:
+        samples = teacher.write([in_two_passages(each, Sampling(len(each)), [5]) for each in chosen])
+        return [
+            (each.tokens.tolist(), each.first.levels.tobytes(), each.final.levels.tobytes())
+            for each in samples
+        ]
+
+    try:
+        assert written(*prompts) == written(*prompts) == [written(each)[0] for each in prompts]
+    finally:
+        teacher.close()

@@ -1,7 +1,7 @@
 """Which way a link sends by, in virtual time."""
 
 from relay.transport.paths.choice import FIRST_HOLD_S, OWN
-from tests.transport.ways import CUT, Sender
+from tests.transport.ways import CUT, STEP_S, Sender
 
 
 def test_a_sound_link_probes_nothing() -> None:
@@ -83,3 +83,30 @@ def test_a_trunk_straight_to_the_peer_is_preferred_to_a_forwarder() -> None:
     (sender := Sender(near=0.09, peer=0.1)).run(20, CUT)
 
     assert sender.ways == ["peer"]
+
+
+def test_a_link_settles_where_every_way_is_thin() -> None:
+    """Whichever way it takes, its own blocks queue there for seconds."""
+    sender = Sender(near=0.16, far=0.24)
+    idle_s = dict(sender.round_trips_s)
+    for _ in range(round(60 / STEP_S)):
+        sender.round_trips_s = idle_s | {sender.chooser.way: 3.0}
+        sender.run(STEP_S, sender.round_trips_s[OWN])
+
+    assert len(sender.moves) <= 2
+    assert sender.chooser.way == OWN
+
+    sender.round_trips_s = idle_s
+    sender.run(4.5, CUT)  # What it had sent takes 3 s to come.
+
+    assert sender.chooser.way == "near"
+
+
+def test_a_thin_path_with_a_short_queue_is_left_only_by_a_link_that_it_holds_back() -> None:
+    (sender := Sender(near=0.16)).is_thin = True
+    sender.run(10, 0.26)
+    assert sender.probes == 0
+
+    sender.is_held_back = True
+    sender.run(4, 0.26)
+    assert sender.ways == ["near"]

@@ -233,6 +233,18 @@ def test_a_trickle_is_not_flooded_gets_no_parity_and_is_used_in_full_once_it_wid
     assert fmean(path.stream(BATCH_BYTES, STEP_S, for_s=1)) < 0.01
 
 
+def test_a_link_knows_how_long_its_backlog_will_take_only_on_a_thin_path() -> None:
+    path = Path()
+    path.stream(600, 0.02, for_s=2)
+    path.send(bytes(500_000))
+    assert path.near.link.clearing_s == 0
+
+    path.set(bytes_per_s=31_250)
+    path.run(3)
+
+    assert path.near.link.clearing_s == pytest.approx(15, rel=0.2)
+
+
 def test_one_blip_does_not_make_an_idle_link_a_trickle() -> None:
     path = Path()
     path.stream(600, 0.02, for_s=2)

@@ -72,12 +72,13 @@ class Cluster:
     addresses: dict[str, str]
     callers: dict[str, set[Connection]]
 
-    def dial(self, source: str, target: str) -> Echo:
+    def dial(self, source: str, target: str, *, datagrams: bool = True, is_movable: bool = True) -> Echo:
         echo = Echo()
         echo.dialer = self.switches[source].dial(
             self.addresses[target],
             target,
-            datagrams=True,
+            datagrams=datagrams,
+            is_movable=is_movable,
             on_open=echo.opened.append,
             on_frame=lambda _, frame: echo.frames.append(frame),
             on_close=lambda _: None,
@@ -115,10 +116,12 @@ async def cluster_of(
         yield Cluster(stack, proxy, network, switches, addresses, callers)
 
 
-@pytest.mark.parametrize("one_way", [False, True])
-async def test_a_cut_link_goes_through_a_third_node_and_loses_no_frame(tmp_path: Path, one_way: bool) -> None:
-    async with cluster_of(tmp_path) as cluster:
-        (echo := cluster.dial("a", "b")).send(FRAMES)
+@pytest.mark.parametrize(("one_way", "datagrams"), [(False, True), (True, True), (False, False)])
+async def test_a_cut_link_goes_through_a_third_node_and_loses_no_frame(
+    tmp_path: Path, one_way: bool, datagrams: bool
+) -> None:
+    async with cluster_of(tmp_path, datagrams=datagrams) as cluster:
+        (echo := cluster.dial("a", "b", datagrams=datagrams)).send(FRAMES)
         await until(
             lambda: echo.frames and all("c" in cluster.switches[end].trunks.ways_to("") for end in "ab")
         )
@@ -154,6 +157,23 @@ async def test_a_link_outlives_its_forwarder_and_goes_back_to_a_healed_path(tmp_
         assert len(echo.opened) == 1
 
 
+@pytest.mark.long
+@pytest.mark.untimed
+async def test_a_plain_link_that_a_call_opened_is_replaced_once_it_can_be_dialled(tmp_path: Path) -> None:
+    async with cluster_of(tmp_path) as cluster:
+        cluster.network.cut("a", "b")
+        (echo := cluster.dial("a", "b", datagrams=False, is_movable=False)).send(FRAMES)
+        assert await echo.has_returned(FRAMES)
+        assert echo.forwarder == "c"
+
+        cluster.proxy.heal()
+        await until(lambda: len(echo.opened) > 1)
+        echo.send(FRAMES)
+
+        assert await echo.has_returned(FRAMES * 2)
+        assert [(each.is_open, each.shell is None) for each in echo.opened] == [(False, False), (True, True)]
+
+
 @pytest.mark.parametrize("datagrams", [True, False])
 async def test_two_nodes_that_only_dial_link_through_a_third(tmp_path: Path, datagrams: bool) -> None:
     async with cluster_of(tmp_path, dial_only="ab", datagrams=datagrams) as cluster:
@@ -174,6 +194,8 @@ async def test_a_node_that_only_dials_is_reached_with_no_third(tmp_path: Path) -
 
         assert await echo.has_returned(FRAMES)
         assert echo.forwarder is None
+        await until(lambda: echo.opened[-1].is_reversed)
+        assert not any(each.is_reversed for each in cluster.callers["b"])
 
 
 async def test_a_private_address_that_is_another_nodes_here_is_passed_over(tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 import math
 from collections import deque
 
+from relay.transport.datagrams.thin_path import PATIENCE_S
 from relay.transport.paths.choice import OWN, Action, Backlog, Chooser, Way
 
 STEP_S = 0.01
@@ -16,8 +17,10 @@ class Sender:
         self.chooser, self.now_s, self.probes = Chooser("peer", OWN), 0.0, 0
         self.round_trips_s = {OWN: 0.1, **round_trips_s}
         self.moves: list[tuple[float, Way]] = []
-        self._delivered, self._blocks = 0, deque[tuple[float, float]]()  # When each was sent, and is acked.
+        self.delivered, self._blocks = 0, deque[tuple[float, float]]()  # When each was sent, and is acked.
         self._echoes: list[tuple[float, Way, int]] = []
+        self.is_thin = self.is_held_back = False
+        self._heard_s = -math.inf  # When a packet was last acked. Some are, on any way that is not cut.
 
     @property
     def ways(self) -> list[Way]:
@@ -25,7 +28,10 @@ class Sender:
 
     @property
     def _backlog(self) -> Backlog:
-        return Backlog(self._delivered, self._blocks[0][0] if self._blocks else math.inf, 0.1)
+        oldest_s = self._blocks[0][0] if self._blocks else math.inf
+        return Backlog(
+            self.delivered, oldest_s, 0.1, self._heard_s + PATIENCE_S, self.is_thin, self.is_held_back
+        )
 
     def run(self, for_s: float, own_s: float = 0.1, *, is_paused: bool = False) -> None:
         self.round_trips_s[OWN] = own_s
@@ -37,9 +43,11 @@ class Sender:
             self._perform(self.chooser.poll(self._backlog, self.now_s))
 
     def _hear(self) -> None:
+        if self.round_trips_s[self.chooser.way] != CUT:
+            self._heard_s = self.now_s
         while self._blocks and self._blocks[0][1] <= self.now_s:
             self._blocks.popleft()
-            self._delivered += 1
+            self.delivered += 1
         for echo in [each for each in self._echoes if each[0] <= self.now_s]:
             self._echoes.remove(echo)
             self._perform(self.chooser.on_echo(*echo[1:], self._backlog, self.now_s))

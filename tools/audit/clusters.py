@@ -164,7 +164,8 @@ class Cluster:
     async def metric(self, name: str, label: str = "", url: str | None = None) -> float:
         """The first gateway's by default, summed over its labels."""
         lines = str((await self.call("/metrics", url=url))[1]).splitlines()
-        return sum(float(line.split()[-1]) for line in lines if line.startswith(name + "{") and label in line)
+        ours = (line for line in lines if line.startswith((name + "{", name + " ")) and label in line)
+        return sum(float(line.split()[-1]) for line in ours)
 
     async def is_whole(self) -> bool:
         status = await self.status()
@@ -175,6 +176,9 @@ class Cluster:
             and len(healthy) == len(status["nodes"]) == self.size
             and all([(await self.call("/health", url=url))[0] == 200 for url in self.urls])
         )
+
+    async def has_noticed(self, *words: str) -> bool:
+        return any(all(word in notice for word in words) for notice in (await self.status()).get("notices", ()))
 
     async def has_partners(self) -> bool:
         loads = [load for ring in (await self.status())["rings"] if ring["report"] for load in ring["report"]["loads"]]
@@ -292,22 +296,28 @@ class Machines(Cluster):
     def add(self, city: str, *words: object, site: str | None = None) -> Machine:
         port = self.port + 10 * len(self.machines)
         url = f"http://{self.wan.address(city)}:{port}" if {"serve", "--gateway", "--front"} & {*words} else None
-        own = [
-            f"--site={site or city}",
-            f"--advertise={self.wan.address(city)}",
-            f"--node-port={port + 1}",
-            "--threads=1",
-        ]
+        own = [f"--site={site or city}", f"--node-port={port + 1}", "--threads=1", *self.addressing(city, url)]
         own += [f"--port={port}", *self._access] if url else []
-        line = self.wan.inside(city, *self.relay, *words, *own, *self.node_flags)
+        line = self._line(city, len(self.machines), *words, *own, *self.node_flags)
         self.machines.append(Machine(self.folder / f"{city}-{len(self.machines)}", line, url))
         self.urls += [url] if url else []
         return self.machines[-1]
 
+    def addressing(self, city: str, _url: str | None) -> list[str]:
+        return [f"--advertise={self.wan.address(city)}"]
+
+    def environment(self, _index: int) -> list[str]:
+        """Words of the form NAME=VALUE, for every process of the machine that was added in that place."""
+        return []
+
+    def _line(self, city: str, index: int, *words: object) -> list:
+        variables = self.environment(index)
+        return self.wan.inside(city, *["env"] * bool(variables), *variables, *self.relay, *words)
+
     def on(self, gateway: Machine, *words: object) -> list:
         """The line that runs an operator's command on that machine."""
         city = gateway.folder.name.partition("-")[0]
-        return self.wan.inside(city, *self.relay, *words, f"--state-dir={gateway.folder}")
+        return self._line(city, self.machines.index(gateway), *words, f"--state-dir={gateway.folder}")
 
     def consoles(self) -> list[Machine]:
         """The machines that can now take an operator's command."""
@@ -324,6 +334,12 @@ class Machines(Cluster):
         kill([process for machine in machines for process in machine.processes()])
         for machine in machines:
             machine.process.wait()
+
+    def retire(self, gateway: Machine) -> None:
+        """For good. Its machine has a worker too."""
+        self.power_off(gateway)
+        self.urls.remove(gateway.url)
+        self.size -= 2
 
     def cut(self, *pairs: tuple[str | None, str | None], loss: float = 100) -> None:
         """From one city to another. None is every city."""
@@ -349,8 +365,8 @@ class Unequal(Machines):
 class Alone(Cluster):
     """An unsplit `relay serve` without speculation."""
 
-    async def start(self) -> None:
+    async def start(self, *flags: str) -> None:
         self.urls, self.size = [f"http://127.0.0.1:{self.port}"], 2
         words = [RELAY, "serve", self.model, f"--port={self.port}", f"--node-port={self.port + 1}", "--threads=1"]
-        self.machines = [Machine(self.folder / "serve", [*words, "--speculation=off", "--kv-disk-gb=0"])]
+        self.machines = [Machine(self.folder / "serve", [*words, *flags, "--speculation=off", "--kv-disk-gb=0"])]
         await self.started()

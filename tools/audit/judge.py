@@ -41,15 +41,18 @@ BOUNDS = {
     "flood": (None, ("P74", 3.5)),
     "flood, no partner": (None, ("P74", 5)),  # More than RECOMPUTING times the lost rows' work.
     "attack": (None, ("P96", 1.0)),
+    "no spare": (None, ("P401", 20)),
+    "link": (None, ("P402", 3)),
+    "address": (None, ("P403", 5)),
 }
-REPLACE_NOTHING = "flap", "outage", "attack"
-KEEP_ALIVE_S = 6.5  # One comes every 5 s. This is how long the clients of docs/scale.md wait for it.
+REPLACE_NOTHING = "flap", "outage", "attack", "link"
+KEEP_ALIVE_S = 6.5  # One comes every 5 s. A client that fails over waits so long for it.
 QUEUED_S = 26.5  # A queued stream has its 200 after 25 s, with the same allowance.
 RECOMPUTING, FIRST_TOKEN_AFTER_A_LOSS_S = 1.3, 27  # P74, P75
 EARLY_200_S = 25  # Under a `--max-queue-s` of this or less, no 200 is followed by `full`.
 TRANSIT_S = 0.5  # A client does not see exactly when a request joins the queue, or leaves it.
 STALL_SLACK_S = 2  # A client sees neither the gateway's last token nor its deadline exactly.
-FIRST_TOKEN_S, OVERLOAD_GAP_S, REFUSAL_S, BACK_TO_NORMAL_S = 15, 3, 1, 20  # docs/overload.md
+FIRST_TOKEN_S, OVERLOAD_GAP_S, REFUSAL_S, BACK_TO_NORMAL_S = 15, 3, 1, 20  # P69, P70, P71, P73
 WEIGHT_SLACK, LIMIT_SLACK = 0.2, 1.3  # P114, P116
 IN_AN_EXPONENT = re.compile(r'(?:[^"]|"(?:[^"\\]|\\.)*")*[0-9][eE][-+0-9]*')  # Such JSON ends with a tentative token.
 
@@ -142,7 +145,9 @@ class Judge:
         self.models_are_told_apart()
         for reading in self.lines["usage"]:
             for is_right, evidence in bills.compare(reading, self.outcomes, self.faults):
-                self.check("P113", is_right, evidence)
+                self.check(self.settings.get("usage_promises", "P113"), is_right, evidence)
+        for spans in self.lines["speed"]:
+            self.speed(spans)
         for span in self.lines["weights"]:
             self.weights(span)
         for span in self.lines["limits"]:
@@ -472,6 +477,17 @@ class Judge:
         self.check(
             "P10", not ended and not deposed, f"{what}: of the unharmed, {ended} ended and {deposed} were replaced"
         )
+
+    def speed(self, line: dict) -> None:
+        arrivals = [arrival for each in self.outcomes for attempt in each.attempts for arrival in attempt.arrivals]
+        before, during = (
+            sum(count for at, count in arrivals if start <= at < stop) / (stop - start)
+            for start, stop in (line["before"], line["during"])
+        )
+        if not before:
+            return self.untested(f"no token came before: {line['what']}")
+        what = f"{line['what']}: share of {before:.0f} tokens a second"
+        self.within(line["promise"], what, during / before, line["during"], at_least=line["at_least"])
 
     def fact(self, fact: dict) -> None:
         promise, what, saw = fact["promise"], fact["what"], fact["saw"]

@@ -3,8 +3,8 @@
     python selftest.py RECORD...
 
 Each lie goes into the first record that has a place for it, and that keeps the promise without it. Those of `no-spare`,
-`stages`, `fronts`, `conversations`, `trials`, `keys`, `from-04`, `replacements`, `rolling`, `usage`, `weights` and
-`limits` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had no place.
+`stages`, `fronts`, `conversations`, `trials`, `keys`, `from-04`, `replacements`, `rolling`, `usage`, `weights`,
+`limits` and `forwarded` have a place for all. Exits 1 if a lie goes unnoticed, and else 2 if one had no place.
 """
 
 import copy
@@ -312,6 +312,10 @@ LIES = {
     "a stream cut by a limit": ("P114", cut_by("P114")),
     "streams past a limit": ("P116", lower_the_limit("capped", "max_streams")),
     "tokens past a limit": ("P116", lower_the_limit("metered", "tokens_per_minute")),
+    "a forwarded link that carries nothing": (
+        "P402",
+        lambda lines: first(lines, "speed", promise="P402").update(during=(0, 15)),
+    ),
     "a node that crashed unharmed": ("P10", lambda lines: first(lines, "fault", bound="stage").update(victims=[])),
 }
 

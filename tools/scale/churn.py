@@ -1,7 +1,7 @@
 """Gateways with little processor time have many requests to copy and to add up. Does etcd go on answering?
 
-Each agent and accounts process is held to a share of a processor, so that a few gateways are as busy as many
-would be. Then each gateway is given a usage log that the others lack, and all are asked for usage at once.
+Each agent is held, together with its accounts process, to a share of a processor, so that a few gateways are
+as busy as many would be. Then each is given a usage log that the others lack, and all are asked for usage.
 """
 
 import secrets
@@ -25,7 +25,7 @@ from tools.machines import Machine
 from tools.scale.cluster import HollowCluster
 from tools.scale.options import Pace
 from tools.scale.run import await_forming
-from tools.scale.starving import held_to
+from tools.scale.starving import held_together_to
 
 TENANTS, ROWS_A_VERSION = 10_000, 20
 HELD_BEFORE_S, LOOK_EVERY_S = 20, 10
@@ -64,10 +64,8 @@ class Churn:
         await_forming(cluster, self._tell)
         lapsed_before = cluster.lapses()
         with ThreadPoolExecutor(len(gateways)) as threads:
-            with held_to(share, [pid for each in gateways for pid in _agent_and_accounts(each)]):
-                self._watch(
-                    f"Each agent and accounts process is held to {share} of a processor", HELD_BEFORE_S
-                )
+            with held_together_to(share, list(map(_agent_and_accounts, gateways))):
+                self._watch(f"Each agent and its accounts share {share} of a processor", HELD_BEFORE_S)
                 for gateway in gateways:
                     self._write_usage_log(gateway, requests // len(gateways))
                 first_totals = threads.map(self._is_exact, gateways)
@@ -130,10 +128,10 @@ class Churn:
             self._agent_bytes = max(self._agent_bytes, psutil.Process(gateway.process.pid).memory_info().rss)
 
 
-def _agent_and_accounts(gateway: Machine) -> list[int]:
+def _agent_and_accounts(gateway: Machine) -> tuple[int, int]:
     accounts = gateway.child("accounts")
     assert accounts, f"see {gateway.log}"
-    return [gateway.process.pid, accounts.pid]
+    return gateway.process.pid, accounts.pid
 
 
 def _can_read_etcd(control_servers: ControlServers, address: str) -> bool:

@@ -11,7 +11,7 @@ import math
 import random
 import re
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, cast
 
@@ -20,7 +20,7 @@ import msgspec
 
 from relay.transport.tcp import allow_many_connections, split_address
 from tools.scale.options import Pace, Traffic
-from tools.scale.outcomes import Evidence, Outcome
+from tools.scale.outcomes import Evidence, Outcome, Tally
 from tools.scale.tokens import answer
 
 CONNECT_S = 3.0
@@ -31,11 +31,13 @@ RETRY_S = 0.5
 PATIENCE_S = 60.0  # With no token, after which a stream counts as cut.
 LATE_S = 0.1
 SURGE_RAMP_S = 10
+TELL_EVERY_S = 10
 LARGEST_TENANTS_SHARE = 0.25  # The others' shares follow Zipf's law.
 
 _TEXT = re.sub(r"\s+", " ", Path(argparse.__file__).read_text())
 _TOKENS = re.compile(rb'"token_ids":(\[[\d,]+\])')
 _PROMPT = re.compile(rb'"prompt_token_ids":(\[[\d,]+\])')
+_NAMES = re.compile(rb'"(id|system_fingerprint)":"([^"]+)"')
 _FINISHED = re.compile(rb'"finish_reason":"')
 _ERROR_CODE = re.compile(rb'"code":"(\w+)"')
 
@@ -48,14 +50,16 @@ class Chat:
         self._prompt, self._length, self._key, self._late_s = prompt, length, key, interval_s + LATE_S
         self._tokens: list[int] = []
         self.prompt_ids = b""  # As JSON, from the first event.
+        self.names: dict[str, str] | None = None  # Its id and fingerprint, if it is to resume with them.
 
     def request(self, host: str) -> bytes:
+        resume = {"token_ids": self._tokens, **(self.names or {})}
         fields = {
+            **({"resume": resume} if self._tokens else {}),
             "messages": [{"role": "user", "content": self._prompt}],
             "max_tokens": self._length,
             "seed": self.outcome.seed,
             **dict.fromkeys(["stream", "ignore_eos", "return_token_ids"], True),
-            **({"resume": {"token_ids": self._tokens}} if self._tokens else {}),
         }
         body = msgspec.json.encode(fields)
         head = f"Host: {host}\r\nAuthorization: Bearer {self._key}\r\nContent-Length: {len(body)}"
@@ -127,6 +131,10 @@ class Exchange(asyncio.Protocol):
             else:
                 if not self.chat.prompt_ids and (found := _PROMPT.search(event)):
                     self.chat.prompt_ids = found[1]
+                if self.chat.names is not None and len(self.chat.names) < 2:
+                    self.chat.names |= {
+                        name.decode(): value.decode() for name, value in _NAMES.findall(event)
+                    }
                 if found := _TOKENS.search(event):
                     self.chat.take(msgspec.json.decode(found[1]), self._now_s)
                 self._has_finished |= _FINISHED.search(event) is not None
@@ -158,12 +166,13 @@ class Clients:
         self._shares = list(itertools.accumulate([largest or 1, *shares]))
         self._shunned_until_s = dict.fromkeys(urls, 0.0)
         self._chats: dict[Chat, Exchange | None] = {}
+        self._tally = Tally()
 
-    async def run(self, start_s: float) -> list[Outcome]:
-        """The ramp begins at `start_s`. Returns once the last stream has ended."""
+    async def run(self, start_s: float, tell: Callable[[str], None] = lambda _: None) -> list[Outcome]:
+        """The ramp begins at `start_s`. Returns once the last stream has ended, and tells how it goes."""
         allow_many_connections()
         gc.set_threshold(100_000, 50, 1000)
-        traffic, watching = self._traffic, asyncio.create_task(self._watch())
+        traffic, watching = self._traffic, asyncio.create_task(self._watch(tell))
         end_s, surge_s = (
             start_s + traffic.ramp_s + traffic.seconds,
             start_s + traffic.ramp_s + traffic.seconds // 3,
@@ -200,7 +209,7 @@ class Clients:
             random.choices(self._keys, cum_weights=self._shares),
         )
         chat = Chat(seed, f"{seed:x} {_TEXT[start : start + chars]}", length, key, self._pace.interval_s)
-        chat.outcome.tenant = self._tenants[key]
+        chat.outcome.tenant, chat.names = self._tenants[key], {} if self._traffic.fingerprints else None
         return chat
 
     async def complete(self, chat: Chat, wanted_until_s: float = math.inf) -> Outcome:
@@ -208,6 +217,7 @@ class Clients:
         outcome, self._chats[chat] = chat.outcome, None
         while trouble := await self._exchange(chat):
             outcome.troubles.append(trouble)
+            self._tally.troubles[trouble] += 1
             is_passing = trouble.startswith(("error", "429", "503", "unreachable", "disconnected", "silent"))
             if not is_passing or _is_hopeless(outcome, time.time()):
                 break
@@ -220,7 +230,8 @@ class Clients:
             elif len(outcome.troubles) > 1:
                 await asyncio.sleep(RETRY_S * random.uniform(0.5, 1.5))
         del self._chats[chat]
-        return chat.judge(has_ended=trouble is None)
+        self._tally.ended.append(chat.judge(has_ended=trouble is None))
+        return outcome
 
     async def _exchange(self, chat: Chat) -> str | None:
         usable = [url for url, until_s in self._shunned_until_s.items() if until_s < time.time()]
@@ -239,7 +250,7 @@ class Clients:
             self._shunned_until_s[url] = time.time() + SHUN_S
         return trouble
 
-    async def _watch(self) -> None:
+    async def _watch(self, tell: Callable[[str], None]) -> None:
         """At each whole second, note how far every stream is, and give up on connections that are silent."""
         while True:
             await asyncio.sleep(1.01 - time.time() % 1)
@@ -251,6 +262,9 @@ class Clients:
                     now_s > exchange.due_s or _is_hopeless(chat.outcome, now_s, exchange.begun_s)
                 ):
                     exchange.end("silent")
+            if int(now_s) % TELL_EVERY_S == 0:
+                tally, self._tally = self._tally, Tally()
+                tell(tally.line(int(now_s), [chat.outcome for chat in self._chats]))
 
 
 def _is_hopeless(outcome: Outcome, now_s: float, asked_s: float = 0) -> bool:

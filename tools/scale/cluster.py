@@ -20,7 +20,8 @@ from relay.options import LiveOptions, arguments, flags
 from relay.system.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line
 from relay.testbed.cluster import probes
 from tools.machines import Machine, Machines
-from tools.scale.machines import SEEDS, TO_LOSE
+from tools.scale.engine import BusyRing
+from tools.scale.machines import RINGS, TO_LOSE
 from tools.scale.options import SITES, Loss, Pace
 from tools.scale.starving import STARVED_SHARE, held_to, with_descendants
 
@@ -59,8 +60,12 @@ class Layout(NamedTuple):
 class Lost(NamedTuple):
     """Whose streams a loss concerns."""
 
-    workers: Collection[str] = ()
+    seeds: Collection[int] = ()
     urls: Collection[str] = ()
+
+
+def _seeds_of(rings: Sequence[BusyRing]) -> set[int]:
+    return {seed for ring in rings for seed in ring.seeds}
 
 
 class HollowCluster:
@@ -151,32 +156,56 @@ class HollowCluster:
             raise UserError(
                 "this cluster has only one cell, so none could take its streams; give more --rings"
             )
-        ring = [node.name for node in workers if node.name in cell and node.ring == victim.ring]
         return {
-            "stage": lambda: self._lose_workers([victim.name], ring if len(cell) == len(workers) else cell),
-            "cell": lambda: self._lose_workers(cell, cell),
+            "stage": lambda: self._lose_stage(cell, is_only_cell=len(cell) == len(workers)),
+            "cell": lambda: self._lose_cell(cell),
             "gateway": self._lose_gateway,
             "etcd": self._lose_etcd,
             "time": lambda: self._starve_cell(victim.pool, cell),
         }[what]
 
-    def seeds_on(self, workers: Collection[str]) -> set[int]:
-        """Of the streams that these had, when workers were lost."""
-        files = (folder / SEEDS for folder in self.hosts if workers)
-        held = (msgspec.json.decode(file.read_bytes(), type=dict[str, list[int]]) for file in files)
-        return {seed for each in held for name in each.keys() & set(workers) for seed in each[name]}
+    def _busy_rings(self, cell: Collection[str]) -> list[BusyRing]:
+        """As they are now, since a false alarm may have changed a ring or moved its streams.
 
-    def _lose_workers(self, names: Sequence[str], concerned: Sequence[str]) -> Lost:
+        Waits until there is one: during a repair, a stream is on no ring.
+        """
+        files, rings = [folder / RINGS for folder in self.hosts], list[BusyRing]()
+
+        def has_found_some() -> bool:
+            for file, process in zip(files, self.hosts.values(), strict=True):
+                file.unlink(missing_ok=True)
+                process.send_signal(signal.SIGUSR1)
+            self.wait_until(lambda: all(file.exists() for file in files))
+            for file in files:
+                written = msgspec.json.decode(file.read_bytes(), type=list[BusyRing])
+                rings.extend(ring for ring in written if ring.stages[0] in cell)
+            return bool(rings)
+
+        self.wait_until(has_found_some)
+        return rings
+
+    def _power_off(self, workers: Sequence[str]) -> None:
         for folder, process in self.hosts.items():
-            (folder / TO_LOSE).write_text("\n".join(names))
-            process.send_signal(signal.SIGUSR1)
-        return Lost(workers=concerned)
+            (folder / TO_LOSE).write_text("\n".join(workers))
+            process.send_signal(signal.SIGUSR2)
+
+    def _lose_stage(self, cell: Sequence[str], *, is_only_cell: bool) -> Lost:
+        """The middle one of the cell's busiest ring. If there are other cells, only they are bystanders."""
+        rings = self._busy_rings(cell)
+        busiest = max(rings, key=lambda ring: len(ring.seeds))
+        self._power_off([busiest.stages[len(busiest.stages) // 2]])
+        return Lost(_seeds_of([busiest] if is_only_cell else rings))
+
+    def _lose_cell(self, cell: Sequence[str]) -> Lost:
+        lost = Lost(_seeds_of(self._busy_rings(cell)))
+        self._power_off(cell)
+        return lost
 
     def _starve_cell(self, pool: str | None, workers: Sequence[str]) -> Lost:
         """Until `mend`."""
         configs = ((each, each.folder.node_config().pools) for each in self.gateways)
         starved = [each for each, pools in configs if any(one.id == pool and one.is_held for one in pools)]
-        lost = self._lose_workers([], workers)._replace(urls=[each.url for each in starved])
+        lost = Lost(_seeds_of(self._busy_rings(workers)), [each.url for each in starved])
         self._starving.enter_context(
             held_to(STARVED_SHARE, with_descendants(each.process.pid for each in starved))
         )

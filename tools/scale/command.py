@@ -110,7 +110,9 @@ def squeeze(
 @scale.command()
 def churn(
     gateways: Annotated[int, Option(min=3, max=100)] = 7,
-    share: Annotated[float, Option(min=0.05, max=1, help="Of a processor, for each agent.")] = 0.3,
+    share: Annotated[
+        float, Option(min=0.05, max=1, help="Of a processor, for an agent and its accounts.")
+    ] = 0.3,
     requests: Annotated[int, Option(min=100, help="In all the usage logs together.")] = 143_000,
     seconds: Annotated[int, Option(min=10, help="For which the agents are held back and watched.")] = 120,
     state_dir: StateDir = None,
@@ -185,7 +187,8 @@ def clients(
         out.touch()
         wait_until(start_file.exists, math.inf)
         start = float(start_file.read_text())
-    outcomes = uvloop.run(Clients(urls, tenants, traffic, pace).run(start or time.time()))
+    tell = partial(typer.echo, err=True)
+    outcomes = uvloop.run(Clients(urls, tenants, traffic, pace).run(start or time.time(), tell))
     write_outcomes(out, outcomes)
     raise typer.Exit(_show(summary(outcomes), as_json=True))
 
@@ -229,9 +232,9 @@ def report(
         bool, Option("--real-rings", help="Some rings were real, so the reference's tokens are right too.")
     ] = False,
     usage: Annotated[
-        Path | None,
-        Option(exists=True, help="From `relay usage --json`, after these requests and no others."),
+        Path | None, Option(exists=True, help="From `relay usage --json`, after these requests.")
     ] = None,
+    usage_before: Annotated[Path | None, Option(exists=True, help="Likewise, if others came first.")] = None,
     lost_at: Annotated[int | None, Option(help="When there was a fault, in seconds since the epoch.")] = None,
     lost_url: Annotated[
         list[str] | None, Option(help="A front that it concerned. The rest are compared.")
@@ -246,7 +249,8 @@ def report(
 
     outcomes, figures = read_outcomes(files), dict[str, object]()
     if usage:
-        figures |= usage_check(outcomes, msgspec.json.decode(usage.read_bytes(), type=list[Usage]))
+        read = msgspec.json.Decoder(list[Usage]).decode
+        figures |= usage_check(outcomes, *(read(path.read_bytes()) for path in (usage, usage_before) if path))
     if lost_at:
         others = [each for each in outcomes if not {*each.urls} & {*(lost_url or ())}]
         figures["others"] = bystanders(others, lost_at, AFTER_LOSS_S)

@@ -37,6 +37,12 @@ class Stream:
     pages: int
 
 
+@dataclass(frozen=True)
+class BusyRing:
+    stages: list[str]  # Its workers' names.
+    seeds: list[int]  # Of its streams.
+
+
 class HollowEngine:
     task = loaded = store = failed_layer = None
 
@@ -54,6 +60,14 @@ class HollowEngine:
     @property
     def idle(self) -> bool:
         return not self.streams
+
+    @property
+    def busy_ring(self) -> BusyRing | None:
+        """Only a first stage has streams."""
+        if not (self._ours and self.streams):
+            return None
+        stages = [stage.worker.name for stage in self._ours.plan.stages]
+        return BusyRing(stages, [stream.seed for stream in self.streams.values()])
 
     def holds(self, shard: Shard | None) -> bool:
         return self._has_layers

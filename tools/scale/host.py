@@ -27,7 +27,7 @@ class HollowHost(RealHost):
     ) -> Redialer:
         on_open = callbacks["on_open"]
         callbacks["on_open"] = lambda connection: on_open(_thinned(connection))
-        return super().dial(address, name, datagrams=datagrams, **callbacks)
+        return super().dial(address, name, datagrams=False, **callbacks)
 
     async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
         def heard(connection: Connection, frame: bytes) -> None:

@@ -12,7 +12,7 @@ import sys
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from functools import cache, partial
 from pathlib import Path
 from typing import Any, cast
@@ -39,6 +39,7 @@ from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.interface import Effect
 from relay.ring.messages import Cost
 from relay.system import disk, logs
+from relay.system.disk import write_whole
 from relay.system.processes import ProcessGroup
 from relay.system.terminal import Terminal
 from relay.transport import tls
@@ -46,7 +47,7 @@ from relay.transport.tcp import allow_many_connections
 from relay.transport.tls import Credentials
 from relay.worker import survey
 from relay.worker.process import Worker, cell_of
-from tools.scale.engine import HollowEngine
+from tools.scale.engine import BusyRing, HollowEngine
 from tools.scale.host import HEARTBEATS_FOR_ONE, HollowHost
 from tools.scale.options import Pace
 
@@ -57,8 +58,8 @@ FOLLOW_EVERY_S = 2.0
 BURST_S, BURST_EVERY_S = 0.004, 0.02
 # A machine waits to start while the process is busier than this, or those that it has would seem dead.
 STARTING_CORES, MOST_WAITS = 0.6, 6
-# At SIGUSR1, the seeds of every machine's streams are written down, and those that are listed lose power.
-SEEDS, TO_LOSE = "seeds.json", "to-lose"
+RINGS = "rings.json"  # At SIGUSR1, the rings whose first stages are in this process are written here.
+TO_LOSE = "to-lose"  # At SIGUSR2, the machines that are listed here lose power.
 
 log = structlog.get_logger()
 
@@ -158,8 +159,8 @@ class HollowMachine:
         self.agent = stack.enter_context(startup.join(token, files, "worker", None, *options, *us))
 
     @property
-    def seeds(self) -> list[int]:
-        return [stream.seed for stream in self._worker.hollow.streams.values()] if self._worker else []
+    def busy_ring(self) -> BusyRing | None:
+        return self._worker.hollow.busy_ring if self._worker else None
 
     def spawn(self, command: Sequence[str], *_: object) -> HollowWorker:
         self._worker = HollowWorker(command, self._toy, self._pace)
@@ -202,14 +203,16 @@ async def run_machines(token: Token, nodes: Sequence[NodeOptions], pace: Pace, f
     gc.set_threshold(100_000, 50, 1000)  # A full collection would pause all these machines at once.
     machines: dict[str, HollowMachine] = {}
 
-    def lose_some() -> None:
-        seeds = {name: machine.seeds for name, machine in machines.items()}
-        (folder / SEEDS).write_bytes(msgspec.json.encode(seeds))
-        with suppress(FileNotFoundError):
-            for name in machines.keys() & (folder / TO_LOSE).read_text().split():
-                machines[name].agent.stop()
+    def write_rings() -> None:
+        rings = [machine.busy_ring for machine in machines.values() if machine.busy_ring]
+        write_whole(folder / RINGS, msgspec.json.encode(rings))
 
-    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, lose_some)
+    def lose_some() -> None:
+        for name in machines.keys() & (folder / TO_LOSE).read_text().split():
+            machines[name].agent.stop()
+
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, write_rings)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR2, lose_some)
     with ExitStack() as stack:
         joined = await asyncio.to_thread(_admit, token, nodes, partial(HollowMachine, Toy(), pace), stack)
         async with asyncio.TaskGroup() as group:

@@ -39,5 +39,8 @@ class Traffic:
     surge_s: Annotated[
         int, Option(min=0, help="After a third of --seconds, twice the streams for so long.")
     ] = 0
+    # Off, so that resumes take the costlier way: their tokens are first generated again, at a stream's speed.
+    # Turn it on to measure the gaps that Relay's own client would see (journal/fifty-thousand-streams.md).
+    fingerprints: Annotated[bool, Option(help="Resume with the reply's id and system_fingerprint.")] = False
     output_tokens: Annotated[int, Option(min=4, max=4000, help="An answer's length, give or take.")] = 500
     prompt_chars: Annotated[int, Option(min=1, max=10_000, help="A prompt's length.")] = 1600

@@ -51,6 +51,26 @@ class Outcome(Struct, gc=False):
         return not all(each[0].isdigit() or each == "unreachable" for each in self.troubles)
 
 
+class Tally:
+    """Of a few seconds, so that a run which goes wrong can be stopped."""
+
+    def __init__(self) -> None:
+        self.ended, self.troubles = list[Outcome](), Counter[str]()
+
+    def line(self, second: int, still_open: Sequence[Outcome]) -> str:
+        fresh = (each for each in still_open if each.first_token_s > second - AFTER_LOSS_S)
+        figures = {
+            "at": second,
+            "open": len(still_open),
+            "ended": len(self.ended),
+            "unfinished": sum(not each.is_complete for each in self.ended),
+            "tokens_per_s": round(speed(still_open, range(second - AFTER_LOSS_S, second)), 2),
+            "first_token_p99_s": quantile([each.first_token_s - each.sent_s for each in fresh], 0.99),
+            "troubles": self.troubles,
+        }
+        return msgspec.json.encode(figures).decode()
+
+
 def read_outcomes(paths: Iterable[Path]) -> list[Outcome]:
     decoder = msgspec.json.Decoder(Outcome)
     return [outcome for path in paths for outcome in decoder.decode_lines(path.read_bytes())]
@@ -117,16 +137,14 @@ def _around(surge: range, outcomes: Sequence[Outcome]) -> dict[str, object]:
     }
 
 
-def usage_check(outcomes: Sequence[Outcome], usage: Iterable[Usage]) -> dict[str, int]:
+def usage_check(
+    outcomes: Sequence[Outcome], usage: Iterable[Usage], before: Iterable[Usage] = ()
+) -> dict[str, int]:
     """Compares the cluster's totals with what clients got, for each tenant that had no reply broken off."""
-    due, billed = defaultdict[str, Counts](Counts), defaultdict[str, Counts](Counts)
+    due, billed = _by_tenant(before), _by_tenant(usage)
     for each in outcomes:
         if each.tokens:
             due[each.tenant] = due[each.tenant].plus(Counts(1, each.prompt_tokens, 0, each.tokens))
-    for row in usage:
-        billed[row.tenant] = billed[row.tenant].plus(
-            Counts(row.requests, row.prompt_tokens, 0, row.output_tokens)
-        )
     checked = {*due, *billed} - {each.tenant for each in outcomes if each.has_broken}
     return {
         "tenants_checked": len(checked),
@@ -134,11 +152,21 @@ def usage_check(outcomes: Sequence[Outcome], usage: Iterable[Usage]) -> dict[str
     }
 
 
+def _by_tenant(usage: Iterable[Usage]) -> defaultdict[str, Counts]:
+    sums = defaultdict[str, Counts](Counts)
+    for row in usage:
+        sums[row.tenant] = sums[row.tenant].plus(
+            Counts(row.requests, row.prompt_tokens, 0, row.output_tokens)
+        )
+    return sums
+
+
 def bystanders(outcomes: Sequence[Outcome], lost_s: int, span_s: int) -> dict[str, object]:
     """How these streams, which a loss at `lost_s` should not concern, fared through it."""
     before, after = (speed(outcomes, range(at, at + span_s)) for at in (lost_s - span_s, lost_s))
     return {
-        "streams": sum(lost_s in each.held for each in outcomes),
+        # A client that is held up takes no sample in some second.
+        "streams": sum(min(each.held) <= lost_s <= max(each.held) for each in outcomes if each.held),
         "speed_kept": round(after / before, 3) if before else None,
         "longest_gap_s": quantile([each.longest_gap_s for each in outcomes], 1),
     }

@@ -109,13 +109,13 @@ def measure(
         "processes": {kind: use._asdict() for kind, use in used.items()},
     }
     if lost:
-        others = _unconcerned(outcomes, lost, cluster.seeds_on(lost.workers), lost_s)
+        others = unconcerned(outcomes, lost, lost_s)
         span_s = min(AFTER_LOSS_S, traffic.seconds // 3)
         figures |= {"lost": loss, "others": bystanders(others, lost_s, span_s)}
     return figures, outcomes
 
 
-def _unconcerned(outcomes: Sequence[Outcome], lost: Lost, seeds: set[int], lost_s: int) -> list[Outcome]:
+def unconcerned(outcomes: Sequence[Outcome], lost: Lost, lost_s: int) -> list[Outcome]:
     """Those that had begun by then, and not on anything that was lost."""
     begun = (each for each in outcomes if 0 < each.first_token_s < lost_s)
-    return [each for each in begun if each.seed not in seeds and each.urls[0] not in lost.urls]
+    return [each for each in begun if each.seed not in lost.seeds and each.urls[0] not in lost.urls]

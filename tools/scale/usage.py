@@ -14,6 +14,7 @@ KINDS = {
     "join": "agent",
     "gateway": "core",
     "front": "front",
+    "accounts": "accounts",
     "machines": "hollow",
     "clients": "clients",
 }

@@ -1,7 +1,8 @@
 """A machine's `kv-cache` folder, in memory and in virtual time. It outlasts the machine's workers."""
 
 import errno
-from collections.abc import Callable, Iterator, Sequence
+from collections import UserDict
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import partial
 from random import Random
 from typing import cast
@@ -12,12 +13,27 @@ from tools.simulator.virtual_time import Clock, Process
 
 TORN_S = 5.0  # A power cut may tear any file that is younger, as if its sync had still been under way.
 
+File = tuple[bytes, float]  # With when it was written or touched.
+
+
+class _Files(UserDict[str, File]):
+    """Keeps their total size, which every write asks for."""
+
+    size_bytes = 0
+
+    def __setitem__(self, name: str, file: File) -> None:
+        self.size_bytes += len(file[0]) - len(self.data.get(name, (b"", 0))[0])
+        self.data[name] = file
+
+    def __delitem__(self, name: str) -> None:
+        self.size_bytes -= len(self.data.pop(name)[0])
+
 
 class VirtualDisk:
     """Has the methods of `Folder`."""
 
     def __init__(self, clock: Clock) -> None:
-        self.files: dict[str, tuple[bytes, float]] = {}  # With when each was written or touched.
+        self.files = _Files()
         self.request_s, self.capacity_bytes = 0.002, 2**40
         self.listing_s = 0.0  # What that takes beyond a request's time.
         self._clock, self.reads = clock, 0
@@ -35,15 +51,20 @@ class VirtualDisk:
         process.after(self.request_s + self.listing_s, partial(do, None))
         return ask
 
+    def restore(self, files: Mapping[str, File]) -> None:
+        self.files = _Files(files)
+
     def lose_power(self, rng: Random) -> None:
         self.damage(rng, 0.3, TORN_S)
-        self.files |= {name: (b"", at_s) for name, (_, at_s) in self.files.items() if name in self._unsynced}
+        for name in self._unsynced & self.files.keys():
+            self.files[name] = b"", self.files[name][1]
 
     def damage(self, rng: Random, share: float, younger_than_s: float) -> None:
         """Cut files short, zero their ends, flip a bit, or give them another file's contents."""
+        names = [*self.files]
         for name, (file, at_s) in self.files.items():
             if file and self._clock.now_s - at_s < younger_than_s and rng.random() < share:
-                head, other = file[: rng.randrange(len(file))], rng.choice(list(self.files.values()))[0]
+                head, other = file[: rng.randrange(len(file))], self.files[rng.choice(names)][0]
                 flipped = head + bytes([file[len(head)] ^ 1]) + file[len(head) + 1 :]
                 self.files[name] = rng.choice([head, head.ljust(len(file), b"\0"), flipped, other]), at_s
 
@@ -51,7 +72,7 @@ class VirtualDisk:
         return ((name, len(file), self._clock.now_s - at_s) for name, (file, at_s) in self.files.items())
 
     def room_bytes(self) -> int:
-        return self.capacity_bytes - sum(len(file) for file, _ in self.files.values())
+        return self.capacity_bytes - self.files.size_bytes
 
     def read(self, name: str, most_bytes: int) -> bytes:
         self.reads += 1

@@ -14,7 +14,7 @@ from relay.ring.messages import Job
 from relay.testbed.emulator.network import Impairment
 from tools.simulator.client import Stream
 from tools.simulator.etcd import ETCD
-from tools.simulator.network import Direction
+from tools.simulator.network import MOVE_S, Direction
 from tools.simulator.nodes import Front, Gateway, cell_of
 from tools.simulator.simulation import Simulation
 from tools.simulator.virtual_time import Action
@@ -105,6 +105,27 @@ def cut_two_cities(sim: Simulation) -> str:
     return f"cut {here} from {there}{' one way' * is_one_way}, until healing"
 
 
+def lengthen_a_route(sim: Simulation) -> str:
+    here, there = sim.rng.sample(sim.profile.sites, 2)
+    sim.network.slow[frozenset((here, there))] = 6
+    return f"make the route from {here} to {there} six times as long, until healing"
+
+
+def thin_out(sim: Simulation) -> str:
+    """One of a city's links, or all of them."""
+    here, *others = sim.rng.sample(sim.profile.sites, sim.rng.choice([2, len(sim.profile.sites)]))
+    sim.network.thin |= {frozenset((here, there)) for there in others}
+    return f"thin the links from {here} to {', '.join(others)}, until healing"
+
+
+def change_address(sim: Simulation) -> str:
+    process = sim.workers[sim.rng.choice(list(sim.workers))].process
+    sim.network.moved.add(process)
+    for end in sim.network.ends_of(process):
+        end.stall(MOVE_S)
+    return f"give {process.name} another address"
+
+
 def cut_cities(sim: Simulation) -> str:
     """One from the rest, or each from every other."""
     site = sim.rng.choice([None, sim.rng.choice(sim.profile.sites)])
@@ -158,7 +179,7 @@ def spoil_disk(sim: Simulation, rng: Random) -> str:
     elif kind == "fill":
         disk.capacity_bytes = rng.choice([0, 50_000])
     else:
-        sim.clock.after(rng.uniform(0, MAX_S), partial(setattr, disk, "files", dict(disk.files)))
+        sim.clock.after(rng.uniform(0, MAX_S), partial(disk.restore, dict(disk.files)))
     return f"{kind} the disk of {name}"
 
 
@@ -297,6 +318,7 @@ def flood_through(sim: Simulation, gateway: str, streams: int = 100) -> list[Str
 
 
 PATH_FAULTS = (cut_two_cities, cut_link, flap)
+ROUTE_FAULTS = (lengthen_a_route, thin_out, change_address)
 CELL_FAULTS = (lose_cell, fill_cell)
 FAULTS: tuple[Callable[[Simulation], str], ...] = (
     *(crash, lose_city, pause, stall, drain, cancel),

@@ -8,7 +8,7 @@ link would. That is a model of `relay.transport.paths`, whose own tests use real
 import asyncio
 import itertools
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from random import Random
 from typing import NamedTuple, cast
@@ -18,6 +18,7 @@ from relay.testbed.profile import Profile
 from relay.transport.connection import Callbacks, Connection, OnChange, OnFrame, Priority, Redialer
 from relay.transport.datagrams.link import LinkStats
 from relay.transport.frames import check_size
+from relay.transport.paths.choice import ROUND_S, far_slower_s
 from relay.transport.paths.switch import HEAD_START_S
 from relay.transport.tls import Holder
 from tools.simulator.message_faults import MessageFaults
@@ -27,6 +28,8 @@ LOCAL_DELAY_S = 0.0001
 HANDSHAKE_DELAYS = 4  # A round trip for TCP, and one for TLS.
 PACKET_BYTES = 1400
 MOVE_S = 0.5  # From a cut until a link is on another way.
+
+THIN_MBIT_S = 0.25
 
 Direction = tuple[str | None, str | None]  # From one name to another. None is everyone.
 
@@ -47,7 +50,7 @@ class End:
     """Stands in for `Connection`: one process's end of one."""
 
     other: "End"
-    has_used_datagrams = False
+    has_used_datagrams = is_tcp_alone = is_reversed = False
 
     def __init__(self, network: "Network", side: Listener, number: int) -> None:
         self.process, self.number = side.process, number
@@ -90,6 +93,10 @@ class End:
             self.other._expect(frame, arrival_s + held_s)
         for stray, detour_s in strays:
             self.other._expect_late(stray, arrival_s, detour_s)
+
+    def is_behind_by(self, seconds: float) -> bool:
+        is_thin = self._network.is_thin(self.process, self.other.process)
+        return is_thin and self.other._last_arrival_s > self._network.clock.now_s + seconds
 
     def send_together(self, frames: list[bytes]) -> None:
         for frame in frames:
@@ -155,6 +162,9 @@ class Network:
         self.strangers: set[Process] = set()  # They have other weights, so their links are rightly refused.
         self.impairments: dict[str, Impairment] = {}  # By name.
         self.detours_s: dict[tuple[str, str], float] = {}  # From one name to another.
+        self.slow: dict[frozenset[str], float] = {}  # How many times as long the route between two sites is.
+        self.thin: set[frozenset[str]] = set()
+        self.moved: set[Process] = set()  # They are no longer at the addresses that they registered with.
         self.forwards = False
         self.dials_only: Callable[[str], bool] = lambda _name: False
         self.with_trunks: dict[str, Process] = {}  # By name: those that know of the pool's workers.
@@ -168,13 +178,18 @@ class Network:
         }
 
     def delay_s(self, source_site: str, target_site: str) -> float:
-        return self._delays_s[source_site, target_site]
+        times = self.slow.get(frozenset((source_site, target_site)), 1) if self.slow else 1
+        return times * self._delays_s[source_site, target_site]
+
+    def is_thin(self, a: Process, b: Process) -> bool:
+        return bool(self.thin) and {a.site, b.site} in self.thin
 
     def arrival_s(self, source: Process, target: Process, frame_bytes: int) -> float:
         sent_s = self.clock.now_s
         if source.site != target.site:
             link = source.name, target.name
-            sent_s = max(sent_s, self._free_s[link]) + frame_bytes * 8 / (self.profile.link_mbit_s * 1e6)
+            mbit_s = THIN_MBIT_S if self.is_thin(source, target) else self.profile.link_mbit_s
+            sent_s = max(sent_s, self._free_s[link]) + frame_bytes * 8 / (mbit_s * 1e6)
             self._free_s[link] = sent_s
             sent_s += self.rng.uniform(0, self.profile.jitter_ms / 1000)
         delay_s = self.delay_s(source.site, target.site)
@@ -194,17 +209,25 @@ class Network:
         """The shortest, with both its ends. Empty if there is none, or if nothing is forwarded."""
         if not (self.forwards and self.with_trunks.get(a.name) is a and self.with_trunks.get(b.name) is b):
             return ()
-        if self._are_joined(a, b):
+        is_joined, sites = self._are_joined(a, b), frozenset((a.site, b.site))
+        if is_joined and sites not in self.slow and sites not in self.thin:
             return a, b
         thirds = (each for each in self.with_trunks.values() if each.running and each not in (a, b))
         ways = ((a, each, b) for each in thirds if self._are_joined(a, each) and self._are_joined(each, b))
-        return min(ways, key=self.length_s, default=())
+        best: tuple[Process, ...] = min(ways, key=self._probed_s, default=())
+        is_left = not is_joined or (best and self._probed_s((a, b)) > far_slower_s(self._probed_s(best)))
+        return best if is_left else (a, b)
+
+    def _probed_s(self, way: Sequence[Process]) -> float:
+        """Its round trip, behind the queue that a link would build on a thin hop."""
+        has_queue = any(self.is_thin(*hop) for hop in itertools.pairwise(way))
+        return 2 * self.length_s(way) + has_queue * ROUND_S
 
     def _are_joined(self, a: Process, b: Process) -> bool:
         return self._can_dial(a, b) or self._can_dial(b, a)
 
     def _can_dial(self, a: Process, b: Process) -> bool:
-        return not self.dials_only(b.name) and self.reaches(a, b) and self.reaches(b, a)
+        return not (self.dials_only(b.name) or b in self.moved) and self.reaches(a, b) and self.reaches(b, a)
 
     def carries(self, source: Process, target: Process) -> bool:
         if self.reaches(source, target) and not (
@@ -256,6 +279,8 @@ class Network:
     def heal(self) -> None:
         self.message_faults.chance = 0
         self.impairments.clear()
+        self.slow.clear()
+        self.thin.clear()
         self.mend(self._cuts)
 
 

@@ -201,10 +201,9 @@ class Gateway(Rings):
     async def run(self) -> None:
         async with self.joined(), AsyncExitStack() as stack:
             await stack.enter_async_context((switchboard := Switchboard(self._host)).listening())
-            stack.enter_context(switchboard.registering(cell_of(self.process.name), self.workers))
             if self.fronts:
                 await stack.enter_async_context(self.fronts.served(OpenAuthorizer(self)))
-                stack.enter_context(switchboard.connecting(cell_of(self.process.name), self.fronts))
+            stack.enter_context(switchboard.connecting(cell_of(self.process.name), self.workers, self.fronts))
             await asyncio.sleep(math.inf)
 
     def end_streams(self) -> None:

@@ -24,6 +24,7 @@ from tools.simulator.faults import (
     EXTRA_FAULTS,
     FAULTS,
     PATH_FAULTS,
+    ROUTE_FAULTS,
     heal,
     plan_a_move,
     spoil_disk,
@@ -46,6 +47,8 @@ FIRST_SEED_WITH_CELLS, MAX_CELL_FAULTS = 60_000, 3  # From this one on, those ha
 SHRINKING_SEEDS = range(100_000, 200_000)
 # From this one on, links are forwarded and more of them are cut, and a share of the workers can only dial.
 FIRST_FORWARDING_SEED, MAX_PATH_FAULTS, DIALLING_SHARES = 2 * 10**7, 3, (0, 0.5, 1)
+# From this one on, routes also grow long or thin, addresses change, and every fourth run must shrink.
+FIRST_ROUTING_SEED = 4 * 10**7
 FIRST_SEED_WITH_DEAD_ENDS = 10**7  # From here on, some streams must end with `invalid_output`.
 FLOOD_STREAMS, FLOOD_TOKENS = 60, 6
 FAULTY_S = 10.0
@@ -122,7 +125,9 @@ class RandomRun:
         for provoke in (self.provoke_rejects, self._provoke_recovery, self._provoke_race):
             provoke()
             self._check_that_no_poison_was_read()
-        if sim.seed in SHRINKING_SEEDS:
+        if must_shrink := sim.seed in SHRINKING_SEEDS or (
+            sim.seed >= FIRST_ROUTING_SEED and sim.seed % 4 == 0
+        ):
             self._provoke_shrinking()
         self._inject_faults()
         self._say("heal")
@@ -133,7 +138,7 @@ class RandomRun:
         self._check_streams(healed_s)
         if any(gateway.placer.placements.disagreements for gateway in sim.every_gateway):
             raise SimulationError("two placements of one request gave different tokens")
-        if sim.seed in SHRINKING_SEEDS:
+        if must_shrink:
             sim.run_until(self._has_all_stages, "every ring to grow back", LONGEST_PROBATION_S + SETTLING_S)
         sim.run_until(self._is_mended, "every ring to be whole", SETTLING_S)
         sim.run_until(self._pages_are_free, "every page to be free", FREEING_S)
@@ -360,6 +365,8 @@ class RandomRun:
         for fault in own.choices(CELL_FAULTS, k=own.randint(1, MAX_CELL_FAULTS) if sim.cells > 1 else 0):
             sim.clock.after(own.uniform(0, burst_s), partial(self._inject, fault))
         for fault in own.choices(PATH_FAULTS, k=own.randint(1, MAX_PATH_FAULTS)) if sim.forwards else ():
+            sim.clock.after(own.uniform(0, burst_s), partial(self._inject, fault))
+        for fault in own.choices(ROUTE_FAULTS, k=MAX_PATH_FAULTS) if sim.seed >= FIRST_ROUTING_SEED else ():
             sim.clock.after(own.uniform(0, burst_s), partial(self._inject, fault))
         sim.run_for(FAULTY_S + rng.choice([0, 0, FAULTY_S]))
 

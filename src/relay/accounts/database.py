@@ -139,9 +139,19 @@ class Database:
         for page in pages:
             with self._transaction():
                 if page.after <= (held := self._version_of(page.usage_log)) < page.version:
-                    self._sql.execute("DELETE FROM counts WHERE book = ? AND is_open = 1", [page.usage_log])
-                    fresh = [(version, row) for version, row in page.entries if row.is_open or version > held]
-                    self._put(page.usage_log, page.version, fresh)
+                    closed = [each for each in page.entries if not each[1].is_open and each[0] > held]
+                    changed = self._clear_open_rows(page)
+                    self._put(page.usage_log, page.version, closed + changed)
+
+    def _clear_open_rows(self, page: Page) -> list[Entry]:
+        """But for those that the page has as they are, as it has most. Returns its other open rows."""
+        fresh = {schema.columns_of(page.usage_log, each): each for each in page.entries if each[1].is_open}
+        ours = self._sql.execute("SELECT * FROM counts WHERE book = ? AND is_open = 1", [page.usage_log])
+        stale = [(row[9], *row[2:5], row[0]) for row in ours if not fresh.pop(row[:-1], None)]
+        self._sql.executemany(
+            "DELETE FROM counts WHERE name = ? AND day = ? AND tenant = ? AND model = ? AND book = ?", stale
+        )
+        return list(fresh.values())
 
     def drop(self, usage_log: str, version: int) -> None:
         """Deletes a copy, unless it is at another version.

@@ -1,9 +1,9 @@
 """Decides, for all coordinators, whether a tenant may start a request, and how fast it goes. No I/O.
 
 What must always hold: a limit is looked up as it is applied, and a stream counts once, whichever coordinators
-have it. Coordinators name their streams and give whole counts, so a repeat does no harm. They say all that
-they have open twice a second, and remember tenants' debts and last minutes, so a limiter that starts empty is
-soon right.
+have it. Coordinators name their streams and give whole counts, so a repeat does no harm. They call twice a
+second, say all that they have open to a limiter that is new, and remember tenants' debts and last minutes. So
+one that starts empty is soon right.
 """
 
 import math
@@ -57,7 +57,7 @@ class Use(Struct, frozen=True, array_like=True, gc=False):
 
 class Call(Struct, frozen=True):
     coordinator: str
-    uses: list[Use]  # Those that have ended, or are new here...
+    uses: list[Use]  # Those that have ended, are new here or have got much further...
     is_whole: bool  # ...and with this, all that are open.
     claims: list[Use] = []  # Each gets a `Denial`, or None.
     balances: dict[str, float] | None = {}  # As an earlier limiter had them. None if they are left out.

@@ -12,8 +12,9 @@ import asyncio
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -26,6 +27,10 @@ from relay.placement.record import Record
 # Of each choice's output, the next so many always count against a limit. What it does not use is refunded.
 RESERVED_TOKENS = 512
 CALL_EVERY_S = 0.5
+WHOLE_EVERY_S = 10.0  # While every call is answered. Otherwise each is whole.
+# Between those, a stream is told of only once it has so many more tokens, or its part of that share of its
+# tenant's limit. So streams that are far from any limit cost a rate limiter little.
+MAX_UNTOLD_TOKENS, UNTOLD_SHARE = RESERVED_TOKENS // 4, 0.005
 # The agents take a gateway that is silent so long for lost, and have chosen another rate limiter.
 TIMEOUT_S = 3.5
 SETTLE_S = 1.5  # For every coordinator to hear of a new rate limiter, and to tell it its streams.
@@ -82,6 +87,7 @@ class Hold:
             label.is_resume,
         )
         self._paid: int | None = None
+        self._told_tokens = -math.inf  # As `pace.sent` was.
         self.pace, self._first_limit = _Pace(committed), tokens_per_minute or 0
 
     def set_pace(self, load: Load | None, tokens_per_minute: int) -> None:
@@ -97,6 +103,10 @@ class Hold:
     def on_told(self, output_tokens: int | None = None) -> None:
         self.is_told, self._paid = True, max(output_tokens or 0, self.claim.reserved_tokens or 0)
 
+    @property
+    def untold_tokens(self) -> float:
+        return self.pace.sent - self._told_tokens
+
     def take_use(self) -> Use:
         """What it had before it came here, or before its tenant had a limit, is not charged now."""
         output = len(self.record.tokens) if self.record else self._carried
@@ -104,6 +114,7 @@ class Hold:
             output = min(output, self.pace.sent + RESERVED_TOKENS)
         paid = next(each for each in (self._paid, self._carried, output, 0) if each is not None)
         self.on_told(output)
+        self._told_tokens = -math.inf if output is None else self.pace.sent
         ahead = min(self._max_tokens, (output or 0) + RESERVED_TOKENS)
         reserved = max(ahead, self.claim.reserved_tokens or 0) if self.is_open else None
         return replace(
@@ -124,12 +135,13 @@ class Limits:
         self._slack_s, self._answered_s = 0.0, 0.0
         self._rate_limiter, self._look_up, self._name = rate_limiter, look_up, secrets.token_hex(8)
         self._own, self._alone_until_s = Limiter(look_up), 0.0
-        self._open: set[Hold] = set()  # Those that may run.
+        self._open: dict[str, set[Hold]] = {}  # Those that may run, by tenant.
+        self._untold_tokens: dict[str, float] = {}  # What each stream of a tenant may have.
         self._claims: list[Hold] = []
         self._news: list[Hold] = []
         self._last_calls: dict[str, asyncio.Event] = {}  # By serial, the call that tells of a stream's end.
         self._has_news, self._next_call = asyncio.Event(), asyncio.Event()
-        self._whole_s = 0.0  # When the next whole call is due.
+        self._round_s = self._whole_s = 0.0  # When open streams are next looked at, and next all told of.
         self._is_unknown = False  # To whichever limiter last answered.
 
     @contextmanager
@@ -141,17 +153,24 @@ class Limits:
             hold.verdict = asyncio.get_running_loop().create_future()
             self._claim(hold)
         else:
-            self._open.add(hold)
+            self._let_run(hold)
             if is_limited:
                 self._tell(hold)
         try:
             yield hold
         finally:
             hold.is_open = False
-            self._open.discard(hold)
+            if others := self._open.get(hold.claim.tenant):
+                others.discard(hold)
+                if not others:
+                    del self._open[hold.claim.tenant]
+                    self._untold_tokens.pop(hold.claim.tenant, None)
             if hold.is_told:  # A client that has hung up may be asking another gateway already.
                 self._tell(hold)
                 self._last_calls[hold.claim.serial] = self._next_call
+
+    def _let_run(self, hold: Hold) -> None:
+        self._open.setdefault(hold.claim.tenant, set()).add(hold)
 
     def _claim(self, hold: Hold) -> None:
         self._claims.append(hold)
@@ -198,16 +217,16 @@ class Limits:
     async def _call(self, now_s: float) -> None:
         claims, told = self._take_claims(now_s), set(self._news)
         self._news, balances, remembers = [], {}, False
-        if is_whole := self._is_unknown or now_s >= self._whole_s:
+        is_round = self._is_unknown or now_s >= self._round_s
+        is_whole = is_round and (self._is_unknown or now_s >= self._whole_s)
+        if is_round:
             remembers = bool(balances := self._own.balances(now_s)) or self._own.has_minutes
-            limited = {
-                name for name in {each.claim.tenant for each in self._open} if self._look_up(name).is_limited
-            }
-            told.update(hold for hold in self._open if hold.claim.tenant in limited or hold.pace.per_s)
+            told.update(self._to_tell(is_whole=is_whole))
         if not (claims or told or remembers):  # With a past to hand on, it watches for a new rate limiter.
             return
         uses, asked = [hold.take_use() for hold in told], [hold.claim for hold in claims]
-        self._whole_s = now_s + CALL_EVERY_S if is_whole else self._whole_s
+        self._round_s = now_s + CALL_EVERY_S if is_round else self._round_s
+        self._whole_s = now_s + WHOLE_EVERY_S if is_whole else self._whole_s
         call = Call(self._name, uses, is_whole, asked, None if remembers else {})
         if self._is_unknown:
             call = replace(call, balances=balances, minutes=self._own.minutes(now_s))
@@ -218,9 +237,30 @@ class Limits:
             self._has_news.set()
         else:
             self._on_denials(claims, denials)
-            for hold in (*told, *claims):
-                tenant = self._look_up(hold.claim.tenant)
-                hold.set_pace(ruling.loads.get(hold.claim.tenant), tenant.tokens_per_minute or 0)
+            for name in {hold.claim.tenant for hold in told} if is_round else ():
+                self._follow(name, self._open.get(name, ()), ruling)
+            for hold in claims if is_round else (*told, *claims):
+                self._follow(hold.claim.tenant, [hold], ruling)
+
+    def _to_tell(self, *, is_whole: bool) -> Iterator[Hold]:
+        """At least one stream of each tenant that has a limit, so that the ruling has its load."""
+        for name, holds in self._open.items():
+            if not self._look_up(name).is_limited:
+                self._untold_tokens.pop(name, None)  # The rate limiter lets go of its streams.
+                yield from (hold for hold in holds if hold.pace.per_s)
+            elif is_whole or (most := self._untold_tokens.get(name, 0)) < 1:
+                yield from holds
+            else:
+                yield from [hold for hold in holds if hold.untold_tokens >= most] or islice(holds, 1)
+
+    def _follow(self, name: str, holds: Iterable[Hold], ruling: Ruling) -> None:
+        load, tenant = ruling.loads.get(name), self._look_up(name)
+        limit = tenant.tokens_per_minute or 0
+        if name in self._open and tenant.is_limited:
+            share = UNTOLD_SHARE * limit / max(load.streams, 1) if load else math.inf
+            self._untold_tokens[name] = min(share, MAX_UNTOLD_TOKENS)
+        for hold in holds:
+            hold.set_pace(load, limit)
 
     def _on_denials(self, claims: list[Hold], denials: list[Denial | None]) -> None:
         for hold, denial in zip(claims, denials, strict=True):
@@ -232,7 +272,7 @@ class Limits:
             hold.verdict.set_result(denial)
             if not denial:
                 hold.on_told()
-                (self._open.add if hold.is_open else self._tell)(hold)
+                (self._let_run if hold.is_open else self._tell)(hold)
 
     async def _ask(self, call: Call) -> Ruling:
         if (asked_s := time.monotonic()) >= self._alone_until_s:
@@ -246,6 +286,7 @@ class Limits:
                 self._own.hear(replace(call, claims=[]), now_s)
                 return Ruling(None, {})
             self._alone_until_s = now_s + ALONE_S
+        self._whole_s = 0  # Whichever limiter has the next call may have missed some.
         return self._own.hear(call, time.monotonic())
 
     def _on_answered(self, asked_s: float, now_s: float) -> None:

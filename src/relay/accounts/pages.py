@@ -6,6 +6,8 @@ from relay.accounts.totals import Entry
 
 PAGE_ROWS = 2000  # Copying so many holds up the coordinator's writes for some tens of milliseconds.
 COPY_EVERY_S = 2.0
+# Of a processor, for copying old rows. Gateways seem lost when they are overloaded, which that would prolong.
+CATCHING_UP_SHARE = 0.2
 
 
 class Page(Struct, frozen=True):

@@ -22,6 +22,10 @@ class Tail:
         self._sums: dict[str, tuple[str, dict[Heading, Counts]]] = {}  # By day, with the name of its rows.
         self._days_begun = 0
 
+    @property
+    def open_rows(self) -> int:
+        return len(self._open)
+
     def put(self, line: Row) -> None:
         last = self._recent.get((line.name, line.heading))
         if last is None or last[1].recency <= line.recency:

@@ -25,13 +25,15 @@ from relay.accounts.database import (
     those_set_aside,
 )
 from relay.accounts.holders import new_usage_log
-from relay.accounts.pages import Page
+from relay.accounts.pages import CATCHING_UP_SHARE, Page
 from relay.accounts.records import Part
 from relay.accounts.tail import Tail
 from relay.accounts.totals import LINE, Counts, Entry, Row
 from relay.gateway.protocol.timing import FrontTiming
 
 GATHER_S = 0.1  # For changes that nobody is waiting for.
+# With so many requests open, those that end share a write too. One for each would cost a millisecond.
+MANY_OPEN = 400
 SYNC_EVERY_S = 0.2
 RETRY_S = 0.5
 PATIENCE_S = 2.0  # A disk that takes longer has stalled.
@@ -126,11 +128,16 @@ class UsageLog:
     async def pages(self, after: int) -> list[Page]:
         """The next for a copy with that version. Raises OSError or `sqlite3.Error`."""
 
-        def read() -> list[Page]:
+        def read() -> tuple[list[Page], float]:
+            began_s = time.thread_time()
             with closing(Database(self._folder)) as database:
-                return database.pages_after({self.tail.usage_log: after})
+                return database.pages_after({self.tail.usage_log: after}), time.thread_time() - began_s
 
-        return [self.tail.page(after)] if after >= self.tail.floor else await asyncio.to_thread(read)
+        if after >= self.tail.floor:
+            return [self.tail.page(after)]
+        pages, spent_s = await asyncio.to_thread(read)
+        await asyncio.sleep(0 if self.is_failing else spent_s / CATCHING_UP_SHARE)
+        return pages
 
     async def run(self) -> None:
         """For ever. Raises UsageLogLostError."""
@@ -139,10 +146,15 @@ class UsageLog:
             for chore in (self._keep_synced(), self._keep_short(), self._watch_for_damage()):
                 tasks.create_task(chore)
             while await self._has_news.wait():
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(GATHER_S):
-                        await self._is_awaited.wait()
+                await self._gather()
                 await self._write_changes()
+
+    async def _gather(self) -> None:
+        if self.tail.open_rows >= MANY_OPEN:
+            return await asyncio.sleep(GATHER_S)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(GATHER_S):
+                await self._is_awaited.wait()
 
     async def _write_changes(self) -> None:
         records, self._records, tail = self._records, {}, self.tail

@@ -26,6 +26,7 @@ from relay.agent.specs.model_files import ModelFiles
 from relay.agent.usage.pausing import Pause
 from relay.control.node_config import CANNOT_OPEN
 from relay.errors import UserError, first_of
+from relay.gateway.event_loop import keep_returning_memory
 from relay.system.logs import USAGE_LOST, log_impatiently, report
 from relay.system.processes import NODE_ENVIRONMENT, ProcessGroup, return_freed_memory
 from relay.system.terminal import Terminal
@@ -114,8 +115,9 @@ class Agent:
 
     def stop(self) -> None:
         """Any thread may call this."""
-        if self._loop and not self._loop.is_closed():
-            self._loop.call_soon_threadsafe(self._stop.set)
+        if self._loop:
+            with suppress(RuntimeError):  # The loop has closed, so it has stopped already.
+                self._loop.call_soon_threadsafe(self._stop.set)
 
     def drain(self) -> None:
         """The second time, stop."""
@@ -125,7 +127,7 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         self._loop.set_exception_handler(report)
         self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
-        accounts = self.services.accounts.running() if self.services else nullcontext()
+        accounts = self.services.accounts.running(self._persist) if self.services else nullcontext()
         async with accounts, asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
                 chores = await self.services.begin(stack, self._persist, self._pause.ask)
@@ -145,6 +147,7 @@ class Agent:
                 self._keep_nodes,
                 self._pause.run,
                 self._drain_when_asked,
+                keep_returning_memory,
             ]
             chores += [credentials.keep_fresh for credentials in self.machine.nodes_credentials]
             for chore in chores:

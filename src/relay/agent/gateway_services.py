@@ -24,7 +24,7 @@ from relay.agent.readiness import Readiness
 from relay.agent.roster import gossip
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.specs.model_files import ModelFiles
-from relay.agent.usage.accounts_child import AccountsChild, peers_of
+from relay.agent.usage.accounts_child import AccountsChild
 from relay.agent.usage.front_removal import FrontStopper
 from relay.agent.usage.other_gateways import OtherGateways
 from relay.agent.usage.rate_limiter import RateLimiter
@@ -69,7 +69,7 @@ class GatewayServices:
         self.gossiper = Gossiper(
             self._folder, self._name, catching_up, self._control_servers, model_files, self._on_roster
         )
-        self._others = OtherGateways(self._name, self._control_servers, partial(peers_of, self.gossiper))
+        self._others = OtherGateways(self._name, self._control_servers, lambda: self.gossiper)
         self.accounts = AccountsChild(self._folder, self.gossiper, group)
         self._rate_limiter = RateLimiter(self.gossiper)
         self.ports = GatewayPorts(0, 0, 0)  # Known once it has begun.

@@ -1,4 +1,4 @@
-"""The limits on memory of this process's container, of which the machine's own figures say nothing."""
+"""The limits of this process's container, of which the machine's own figures say nothing."""
 
 from collections.abc import Iterator
 from contextlib import suppress
@@ -20,18 +20,38 @@ class Group(NamedTuple):
 
 
 def limited_groups(root: Path) -> Iterator[Group]:
-    """Our control group and each above it, in either version. A container may see its own as the top."""
+    """Those that limit our memory."""
+    for folder, is_unified in _groups(root, "memory"):
+        with suppress(OSError, ValueError):  # Where there is no limit, the file is missing or says "max".
+            yield Group(
+                folder, int((folder / ("memory.max" if is_unified else "memory.limit_in_bytes")).read_text())
+            )
+
+
+def cpu_quotas(root: Path) -> Iterator[float]:
+    """In cores."""
+    for folder, is_unified in _groups(root, "cpu"):
+        names = ["cpu.max"] if is_unified else ["cpu.cfs_quota_us", "cpu.cfs_period_us"]
+        with suppress(OSError, ValueError):
+            quota_us, period_us = (
+                int(word) for name in names for word in (folder / name).read_text().split()
+            )
+            if quota_us > 0:
+                yield quota_us / period_us
+
+
+def _groups(root: Path, controller: str) -> Iterator[tuple[Path, bool]]:
+    """Our control group and each above it, and whether it is of version 2.
+
+    A container may see its own as the top.
+    """
     try:
         lines = (root / "proc/self/cgroup").read_text().splitlines()
     except OSError:
         return
     for line in lines:
         _, controllers, path = line.split(":", 2)
-        if controllers and "memory" not in controllers.split(","):
+        if controllers and controller not in controllers.split(","):
             continue
-        top, name = ("memory", "memory.limit_in_bytes") if controllers else ("", "memory.max")
-        own = Path(path.lstrip("/"))
-        for group in (own, *own.parents):
-            folder = root / "sys/fs/cgroup" / top / group
-            with suppress(OSError, ValueError):  # Where there is no limit, the file is missing or says "max".
-                yield Group(folder, int((folder / name).read_text()))
+        own, top = Path(path.lstrip("/")), root / "sys/fs/cgroup" / (controller if controllers else "")
+        yield from ((top / group, not controllers) for group in (own, *own.parents))

@@ -5,14 +5,21 @@ import os
 import platform
 import struct
 import sys
+from pathlib import Path
+
+from relay.backend.cgroups import cpu_quotas
 
 SLICE_NS = 100_000
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
 
 
-def cores() -> int:
-    """The cores that this process may use: under `taskset` or in a container, not all of the machine's."""
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+def cores(root: Path = Path("/")) -> int:
+    """The cores that this process may use: under `taskset` or in a container, not all of the machine's.
+
+    Threads wait for each other, so one more than a quota allows would stall them all.
+    """
+    visible = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return max(1, int(min([visible, *cpu_quotas(root)])))
 
 
 def ask_for_short_slices() -> None:

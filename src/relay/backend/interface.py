@@ -22,6 +22,7 @@ Floats = NDArray[np.float32]
 Ints = NDArray[np.int32]
 
 PAGE_SLOTS = 16
+SEGMENT_POSITIONS = 512  # Each has a softmax of its own. One head's keys and values stay in a core's cache.
 
 
 class NonFiniteError(ArithmeticError):

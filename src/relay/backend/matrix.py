@@ -46,6 +46,7 @@ class Matrix:
         tile = tile or tile_for(kind, processor)
         fields = (
             tile.address,
+            tile.pair,
             tile.rows,
             packed.ctypes.data,
             outputs,

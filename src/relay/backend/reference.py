@@ -11,6 +11,7 @@ import numpy as np
 import psutil
 from msgspec.structs import replace
 
+from relay.backend.cache.key_balance import check_biases
 from relay.backend.cores import cores
 from relay.backend.footprint import model_bytes, slot_bytes
 from relay.backend.interface import PAGE_SLOTS, Draw, Rows, Sampling
@@ -104,6 +105,7 @@ def decode_all(
 ) -> Iterator[list[int]]:
     """Decode each task alone, and yield their tokens in order. By default on all cores that memory allows."""
     checkpoint = open_checkpoint(path).quantized(quantize, kv_cache_dtype)
+    check_biases(checkpoint)
     # Do this once here, so that the processes need not each compile kernels and pack weights.
     warm()
     whole_model(checkpoint)

@@ -23,8 +23,8 @@ FILLED_AT_FIRST = 2048
 class Rotary:
     """A table that is filled only as far as it is used: Llama 3's would take 67 MB and a second."""
 
-    def __init__(self, rope: Rope, head_width: int, context: int) -> None:
-        self._frequencies, self._filled = _frequencies(rope, head_width), 0
+    def __init__(self, rope: Rope, head_width: int, context: int, gain: float = 1.0) -> None:
+        self._frequencies, self._gain, self._filled = _frequencies(rope, head_width), gain, 0
         self.table = reserve((context, 2, head_width // 2), np.float32)  # [position, cosine or sine, pair]
         self.reach(FILLED_AT_FIRST - 1)
 
@@ -32,13 +32,19 @@ class Rotary:
         while (start := self._filled) <= min(position, len(self.table) - 1):
             block = self.table[start : start + BLOCK_POSITIONS]
             angles = np.arange(start, start + len(block), dtype=np.float32)[:, None] * self._frequencies
-            block[:, 0], block[:, 1] = _cos_sin(angles.astype(np.float64))
+            cos, sin = _cos_sin(angles.astype(np.float64))
+            block[:, 0], block[:, 1] = self._gain * cos, self._gain * sin
             self._filled = start + len(block)
 
 
 @functools.cache
 def rotary(config: Config, rope: Rope) -> Rotary:
-    return Rotary(rope, config.rotary_width or config.head_width, config.context)
+    return Rotary(rope, config.rotary_width or config.head_width, config.context, config.rotary_gain)
+
+
+def window_rotary(config: Config) -> Rotary:
+    """With no window, the one that there is."""
+    return rotary(config.windowed, (config.window or config).rope)
 
 
 def _frequencies(rope: Rope, head_width: int) -> Floats:

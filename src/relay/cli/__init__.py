@@ -13,6 +13,7 @@ import typer
 from relay.errors import UserError, first_of
 
 _FOR_OPERATORS = (
+    "plan",
     "serve",
     "join",
     "token",

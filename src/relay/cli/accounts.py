@@ -1,5 +1,6 @@
 """`relay accounts`: the process that copies and adds up a gateway's usage."""
 
+import os
 import socket
 from pathlib import Path
 from typing import Annotated
@@ -14,6 +15,8 @@ from relay.cluster.joining.client import ControlServers
 from relay.system import logs
 from relay.transport.tls import Credentials
 
+NICENESS = 5  # On a full machine, etcd's heartbeats and the streams' tokens go first.
+
 
 def accounts(
     name: node.Name,
@@ -23,5 +26,6 @@ def accounts(
 ) -> None:
     """Keep this gateway's copies of usage, and answer for the totals."""
     logs.configure(name)
+    os.nice(NICENESS)
     process = AccountsProcess(name, accounts_dir, ControlServers(Credentials(tls_dir), CALL_S))
     uvloop.run(process.run(socket.socket(fileno=queue)))

@@ -50,6 +50,8 @@ def bench(
     from rich.console import Console
     from rich.progress import Progress
 
+    from relay.agent.host.preflight import on_this_machine
+    from relay.system.terminal import Terminal
     from relay.testbed.bench.report import prepare, report, save
     from relay.testbed.bench.trials import Bench, schedule
     from relay.testbed.traffic.gateways import Gateways
@@ -77,7 +79,7 @@ def bench(
         profile, speculation = profile or [target.profile], speculation or ["off", target.speculation]
     requests = [request for load in loads.values() for request in load.requests]
     oracle = prepared_oracle(
-        cluster.model,
+        on_this_machine(cluster.model, Terminal())[0],
         requests,
         reference,
         cluster.override_generation_config,

@@ -11,6 +11,7 @@ from relay import options
 from relay.errors import UserError
 from relay.system.disk import check_replaceable
 from relay.system.durable import replacing
+from relay.system.terminal import STANDARD_ERROR, Terminal
 from relay.testbed.traffic.workload import read_lines
 
 if TYPE_CHECKING:
@@ -48,6 +49,7 @@ def reference(
     from rich.console import Console
     from rich.progress import track
 
+    from relay.agent.host.preflight import on_this_machine
     from relay.backend.reference import decode_all
     from relay.gateway.sampling_defaults import sampling_defaults
     from relay.model.checkpoint import open_checkpoint
@@ -55,6 +57,7 @@ def reference(
     is_stream = out.is_char_device() or out.is_fifo()  # Such as /dev/stdout.
     if not is_stream:
         check_replaceable(out, "an earlier reference", _is_reference)
+    model, _ = on_this_machine(model, Terminal(STANDARD_ERROR))
     checkpoint = open_checkpoint(model)
     lines, tokenizer = read_lines(workload, dict[str, Any]), checkpoint.tokenizer()
     defaults = sampling_defaults(checkpoint, override_generation_config)

@@ -57,6 +57,7 @@ def worker(
         serving=serving,
         floor=ModelledCost(Cost(compute.layer_step_ms / 1e3, compute.layer_row_us / 1e6)),
         threads=compute.threads or min(cores(), options.MAX_DEFAULT_THREADS),
+        polls=compute.poll,
         memory_bytes=usable_bytes(compute.memory_gb),
         kv_cache=kv_cache or tls_dir / "kv-cache",
         node_config=node_config,

@@ -42,11 +42,15 @@ class Suspicion(Struct, frozen=True):
 
 
 class Forwarded(Struct, frozen=True):
-    """A link that goes through a third node, since its direct path is cut or slow, or never was."""
+    """A link that goes another way, since its direct path is cut or slow, or never was."""
 
     to: Peer
-    via: Name
+    via: Name  # The peer itself, if its port is closed and it has connected to us instead.
     round_trip_ms: Count
+
+    @property
+    def is_detour(self) -> bool:
+        return self.via != self.to.name
 
 
 class Member(Struct, frozen=True):
@@ -91,7 +95,7 @@ class Member(Struct, frozen=True):
     @property
     def present_round_trips_ms(self) -> dict[str, float]:
         """By site, and by the paths that are in use now."""
-        elsewhere = (each for each in self.forwarded if each.to.site != self.peer.site)
+        elsewhere = (each for each in self.forwarded if each.is_detour and each.to.site != self.peer.site)
         return self.round_trips_ms | {each.to.site: each.round_trip_ms for each in elsewhere}
 
 

@@ -42,7 +42,7 @@ class Host(Protocol):
     def dial(
         self, address: str, name: str | None = None, *, datagrams: bool, **callbacks: Unpack[Callbacks]
     ) -> Redialer:
-        """`datagrams` allows them, where they get through. With the peer's `name`, any path will do."""
+        """With `datagrams` it may use them, and can move. With the peer's `name`, any path opens it."""
 
     async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
         """Raises UserError."""
@@ -100,7 +100,8 @@ class RealHost:
     def dial(
         self, address: str, name: str | None = None, *, datagrams: bool, **callbacks: Unpack[Callbacks]
     ) -> Redialer:
-        return self._switch.dial(address, name, datagrams=datagrams and self._datagrams, **callbacks)
+        by_udp = datagrams and self._datagrams
+        return self._switch.dial(address, name, datagrams=by_udp, is_movable=datagrams, **callbacks)
 
     async def listen(self, on_frame: OnFrame, on_close: OnChange) -> Closable:
         assert self._listen_at

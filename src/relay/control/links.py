@@ -28,6 +28,9 @@ DEAD_DATAGRAM_LINK_S = 20.0  # Datagrams do not back off, so their link is kept 
 # An idle datagram link costs each end far more than TCP does, whose acks are the kernel's work. So a
 # gateway with more links than this has datagrams only to first stages, and to no more of them.
 MAX_DATAGRAM_LINKS = 24
+# When a path narrows, what was in flight may take it half a minute, and is mostly drafts. The ring sends
+# again what it still needs. That may be slow too, so a link is not dropped again for a while.
+STALE_S, STALE_AGAIN_S = 3.0, 120.0
 HEARTBEAT = wire.encode(wire.Heartbeat())
 
 log = structlog.get_logger()
@@ -78,6 +81,7 @@ class Links:
         self._bulk: Container[Peer] = ()
         # Only a gateway's first stages answer with more than heartbeats and echoes.
         self._trusted: set[Peer] = set()
+        self._dropped_stale_s = -math.inf
 
     def keep(
         self, wanted: dict[Peer, Plan | None], warm: Container[Peer] = (), bulk: Container[Peer] = ()
@@ -92,7 +96,7 @@ class Links:
             self._trusted = {peer for peer, plan in wanted.items() if plan or peer in self._trusted}
         for peer, dialer in list(self._dialers.items()):
             has_changed = (peer in bulk) != (peer in was_bulk)
-            if peer not in wanted or has_changed or (dialer.wants_datagrams and self._is_one_of_many(peer)):
+            if peer not in wanted or has_changed or (dialer.is_movable and self._is_one_of_many(peer)):
                 self._dialers.pop(peer).close()
                 self._open.pop(peer, None)
         for peer, plan in wanted.items():
@@ -120,17 +124,18 @@ class Links:
     def report(self, peer: Peer | None) -> LinkReport | None:
         if peer is None or peer not in self._open:
             return None
-        if stats := (dialer := self._dialers[peer]).stats:
+        if (stats := (dialer := self._dialers[peer]).stats) and not self._open[peer].connection.is_tcp_alone:
             return LinkReport(*stats, why_tcp=None if stats.packet_bytes else "unanswered")
         return LinkReport(why_tcp="unavailable" if dialer.wants_datagrams else "unwanted")
 
     @property
     def forwarded(self) -> tuple[Forwarded, ...]:
-        """The links that are working through a third node."""
+        """The links that are working, but not by their peers' ports."""
         found = (
             Forwarded(peer, via, math.ceil(stats.round_trip_s * 1000))
             for peer, (connection, *_) in self._open.items()
-            if (via := connection.forwarder) and (stats := connection.stats) and self.hears(peer)
+            if (via := peer.name if connection.is_reversed else connection.forwarder)
+            if (stats := connection.stats) and self.hears(peer)
         )
         return tuple(islice((each for each in found if each.round_trip_ms), MAX_STAGES))
 
@@ -138,14 +143,22 @@ class Links:
         for peer, link in self._open.items():
             if is_dead(link.connection, link.timer.tick(now_s)) or peer.name in self._host.removed():
                 link.connection.abort()
+            elif self._is_stale(peer, link.connection, now_s):
+                log.warning("link dropped: its path has become too thin for its backlog", peer=peer.name)
+                self._dropped_stale_s = now_s
+                link.connection.abort()
             elif self._me.role == "worker":  # A gateway's pings stand for its heartbeats.
                 link.connection.send(HEARTBEAT, Priority.URGENT)
+
+    def _is_stale(self, peer: Peer, connection: Connection, now_s: float) -> bool:
+        is_due = peer in self._warm and now_s > self._dropped_stale_s + STALE_AGAIN_S
+        return is_due and connection.is_behind_by(STALE_S)
 
     def _is_one_of_many(self, peer: Peer) -> bool:
         return len(self._plans) > MAX_DATAGRAM_LINKS and peer not in self._trusted
 
     def _dial(self, peer: Peer) -> Redialer:
-        has_room = sum(each.wants_datagrams for each in self._dialers.values()) < self._datagram_links
+        has_room = sum(each.is_movable for each in self._dialers.values()) < self._datagram_links
         return self._host.dial(
             peer.address,
             peer.name,
@@ -163,7 +176,7 @@ class Links:
             return connection.abort()
         connection.is_trusted = lambda: peer in self._trusted
         connection.is_paced = lambda: not self._has_a_stage(peer)
-        is_cold = peer in self._warm and connection.stats is None  # Datagrams start with a wide window.
+        is_cold = peer in self._warm and connection.is_tcp_alone  # Datagrams start with a wide window.
         link = _Open(connection, HeartbeatTimer(self._host.now_s()), WarmUp() if is_cold else None)
         self._open[peer] = link
         hello = wire.Hello(self._me.peer, self._me.role, self._me.fingerprint, peer, self._me.protocols)

@@ -18,6 +18,7 @@ from relay.control.etcd.bodies import Entry, EtcdError, Snapshot, delete, last_c
 from relay.control.etcd.client import RETRY_S
 from relay.control.host import Host
 from relay.control.keys import Registration
+from relay.control.namesakes import about_namesakes
 from relay.errors import UserError
 from relay.placement.timing import Timing
 from relay.transport.backoff import Backoff
@@ -216,7 +217,8 @@ class Membership:
             holder = keys.decode(self._entry.value, Registration)
             if holder and holder.member.peer != member.peer and holder.joined >= self._joined:
                 if holder.member.peer == waited_for:
-                    log.error("a later process has taken this node's name", name=member.peer.name)
+                    notice = about_namesakes(member.peer.name, [member.peer, holder.member.peer])
+                    log.error("a later process has taken this node's name", notice=notice)
                     return self.displaced.set()
                 # An old disk of an earlier etcd may hold a dead life of ours, with a higher revision.
                 waited_for, self._entry = holder.member.peer, None

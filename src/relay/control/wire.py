@@ -72,6 +72,7 @@ class News(Struct, frozen=True, tag=True, omit_defaults=True):
     came: tuple[Peer, ...] = ()  # Workers.
     went: tuple[Peer, ...] = ()
     to_drain: tuple[Peer, ...] = ()  # `relay drain` asks these to.
+    namesakes: tuple[Peer, ...] = ()  # These have been found to run under one name.
     fingerprints: tuple[Text, ...] = ()  # The gateways', in answer to a worker that wants all.
 
 

@@ -9,7 +9,9 @@ What must always hold: which lives are members is for etcd to say, so every plan
 the same plans. A record that comes by a link only makes its member fresher.
 """
 
-from collections.abc import Iterable, Iterator
+import math
+from collections import defaultdict
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -21,6 +23,7 @@ from relay.control.wire import Record
 from relay.placement.timing import Timing
 
 CLAIM_S = 1.0  # For a coordinator that hears a worker to take over an entry that has no sponsor.
+BACKLOG_S = 0.25  # After a long pause of ours, what we read for so long may have been sent during it.
 MAX_LIVES = 4  # That are remembered under one name.
 
 Life = tuple[str, int]  # A name and an incarnation.
@@ -43,6 +46,7 @@ class WorkerRecords:
         self._heard: dict[Life, _Heard] = {}
         self._unclaimed = Stopwatch[str]()
         self._listed_s: dict[Life, float] = {}  # When etcd first showed each of its workers.
+        self._caught_up_s = -math.inf  # After our last long pause.
 
     @property
     def peers(self) -> list[Peer]:
@@ -65,6 +69,11 @@ class WorkerRecords:
         if heard := self._heard.get(life_of(peer)):
             heard.at_s = now_s
 
+    def on_pause(self, paused_s: float, now_s: float) -> None:
+        """A pause of ours excuses a silence, but is no sign of life: others may have given a worker up."""
+        if paused_s > CLAIM_S:
+            self._caught_up_s = now_s + BACKLOG_S
+
     def freshest(self, written: Registration) -> Member:
         heard = self._heard.get(life_of(written.member.peer))
         return heard.record.member if heard and heard.record.serial > written.serial else written.member
@@ -76,7 +85,7 @@ class WorkerRecords:
         others = sponsors - {self._me.incarnation}
         workers = {name: each for name, each in entries.items() if each.member.role == "worker"}
         self._forget([life_of(each.member.peer) for each in workers.values()], now_s)
-        ours = {each.member.peer.name: each for each in self._living(now_s)}
+        ours = {each.member.peer.name: each for each in self._living(workers, now_s)}
         self._unclaimed.observe((n for n, each in workers.items() if each.sponsor not in sponsors), now_s)
         due: dict[str, Registration | None] = {}
         for name in sorted(workers.keys() | ours.keys()):
@@ -98,11 +107,26 @@ class WorkerRecords:
         since_s = now_s - self._timing.memory_s  # No silent link lasts so long.
         self._heard = {life: each for life, each in self._heard.items() if each.at_s > since_s}
 
-    def _living(self, now_s: float) -> Iterator[Registration]:
+    def _living(self, listed: Container[str], now_s: float) -> Iterator[Registration]:
         """The youngest last, since of two lives under one name the later wins."""
         for heard in sorted(self._heard.values(), key=lambda each: each.born_s):
-            if now_s - heard.at_s < self._timing.lease_s - CLAIM_S and not (record := heard.record).has_left:
+            record, is_recent = heard.record, now_s - heard.at_s < self._timing.lease_s - CLAIM_S
+            may_be_stale = heard.at_s < self._caught_up_s and record.member.peer.name not in listed
+            if is_recent and not (may_be_stale or record.has_left):
                 yield Registration(record.member, serial=record.serial, sponsor=self._me.incarnation)
+
+    def namesakes(self, now_s: float) -> frozenset[Peer]:
+        """Lives that have run beside another of their name for longer than a restart could explain."""
+        by_name: dict[str, list[_Heard]] = defaultdict(list)
+        for (name, _), heard in self._heard.items():
+            if now_s - heard.at_s < self._timing.lease_s and not heard.record.has_left:
+                by_name[name].append(heard)
+        return frozenset(
+            each.record.member.peer
+            for lives in by_name.values()
+            if len(lives) > 1 and _overlap_s(lives) > self._timing.lease_s
+            for each in lives
+        )
 
     def has_left(self, peer: Peer) -> bool:
         heard = self._heard.get(life_of(peer))
@@ -113,6 +137,10 @@ class WorkerRecords:
         life = life_of(entry.member.peer)
         has_had_time = life in self._heard or now_s - self._listed_s[life] >= self._timing.lease_s
         return has_had_time and self._unclaimed.seconds.get(life[0], 0) >= CLAIM_S
+
+
+def _overlap_s(lives: list[_Heard]) -> float:
+    return min(each.at_s for each in lives) - max(each.born_s for each in lives)
 
 
 def _is_as_fresh(entry: Registration, own: Registration) -> bool:

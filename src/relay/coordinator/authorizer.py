@@ -147,7 +147,7 @@ class ClusterAuthorizer:
         has_most_choices = self._choices.held(job.tenant) >= shares * MAX_OPEN_CHOICES
         if has_most_choices or self._tokens.held(job.tenant) >= shares * MAX_OPEN_PROMPT_TOKENS:
             raise StreamError(Reason.FULL)
-        tokens = len(start.committed) + _size_in_tokens(job)
+        tokens = size_in_tokens(start)
         caller = Caller(job.tenant, grant.key, grant.model, front.url)
         with (
             self._choices.holding(job.tenant, 1),
@@ -202,11 +202,11 @@ class ClusterAuthorizer:
             raise StreamError(Reason.INVALID_JOB)
 
 
-def _size_in_tokens(job: Job) -> int:
+def size_in_tokens(start: Start) -> int:
     """Each of a request's choices comes with its own copy of all this."""
-    sampling = job.sampling
+    job, sampling = start.job, start.job.sampling
     grammar = sampling.grammar.size_bytes // TOKEN_BYTES if sampling.grammar else 0
-    lists = (job.prompt, job.prediction, sampling.allowed_tokens, sampling.stop_tokens)
+    lists = (start.committed, job.prompt, job.prediction, sampling.allowed_tokens, sampling.stop_tokens)
     return sum(map(len, lists)) + 3 * len(sampling.logit_bias) + grammar
 
 

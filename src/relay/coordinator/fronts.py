@@ -5,8 +5,8 @@ ends, so does all that it began.
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Coroutine, Hashable, Iterable
-from contextlib import AbstractContextManager, ExitStack, asynccontextmanager
+from collections.abc import AsyncIterator, Coroutine, Hashable, Iterable, Iterator
+from contextlib import AbstractContextManager, ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Protocol
@@ -19,6 +19,7 @@ from relay.cluster.roster import FRONT_SUFFIX, machine_of
 from relay.control.fingerprint import differences
 from relay.control.host import Host
 from relay.coordinator.rings import Reader, Rings
+from relay.coordinator.start_queue import StartQueue
 from relay.gateway.channel import FROM_FRONT, Backlog, Channel
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import ADMIN_PREFIX, MAX_ADMIN_BYTES, StreamError
@@ -163,6 +164,7 @@ class Fronts:
     @asynccontextmanager
     async def served(self, authorizer: Authorizer) -> AsyncIterator[None]:
         self._authorizer, self._loop = authorizer, asyncio.get_running_loop()
+        self._starts = StartQueue(self._loop, self._host.now_s)
         try:
             async with asyncio.TaskGroup() as tasks:
                 beating = tasks.create_task(self._beat())
@@ -185,6 +187,7 @@ class Fronts:
             self.seen = {name for name in self.seen if name not in self._host.removed()}
             self.hung &= self.seen
             standing, now_s = self._authorizer.standing(), self._host.now_s()
+            standing = replace(standing, is_late=standing.is_late or self._starts.is_late)
             for connection, link in list(self._links.items()):
                 if link.silence.tick(now_s) > self._timing.forget_s:
                     if link.open:
@@ -247,23 +250,34 @@ class Fronts:
         elif link.differs or message.ticket in link.open or len(link.open) + len(link.uploads) > MAX_TICKETS:
             raise ProtocolError("a request under another fingerprint, or with a ticket that it may not use")
         else:
-            try:
+            with self._refusing(link, message.ticket):
                 self._on_request(link, message)
-            except (ApiError, StreamError) as error:
-                self._refuse(link, message.ticket, error)
+
+    @contextmanager
+    def _refusing(self, link: _Link, ticket: int) -> Iterator[None]:
+        try:
+            yield
+        except (ApiError, StreamError) as error:
+            self._refuse(link, ticket, error)
 
     def _on_request(self, link: _Link, request: Start | Identify | Ask | Report) -> None:
         if isinstance(request, Report):
             link.open[request.ticket] = ExitStack()
             return self._spawn(link, request.ticket, self._record(link, request))
         if isinstance(request, Start):
-            return self._admit(link, request)
+            stack = link.open[request.ticket] = ExitStack()
+            stack.callback(self._starts.discard, stack)
+            return self._starts.add(stack, request, partial(self._take_start, link))
         tenant = self._authorizer.tenant_of(link.hello, request.keys, request.path)
         if isinstance(request, Identify):
             link.channel.send(Identity(request.ticket, tenant))
         elif whole := _uploaded(link, request) if request.path.startswith(ADMIN_PREFIX) else _small(request):
             link.open[request.ticket] = ExitStack()
             self._spawn(link, request.ticket, self._answer(link, replace(whole, keys=()), tenant))
+
+    def _take_start(self, link: _Link, start: Start) -> None:
+        with self._refusing(link, start.ticket):
+            self._admit(link, start)
 
     def _admit(self, link: _Link, start: Start) -> None:
         grant = self._authorizer.grant_for(link.hello, start)
@@ -272,8 +286,7 @@ class Fronts:
                 raise StreamError(Reason.UNAVAILABLE)
             self._refuse(*earlier, StreamError(Reason.UNAVAILABLE))
         start = replace(start, keys=(), is_carried=grant == start.grant)
-        stack = link.open[start.ticket] = ExitStack()
-        self._granted[grant.stream] = link, start.ticket
+        stack, self._granted[grant.stream] = link.open[start.ticket], (link, start.ticket)
         stack.callback(self._granted.pop, grant.stream)
         admitted = stack.enter_context(self._authorizer.admitted(link.hello, start, grant))
         link.admitted[start.ticket] = admitted

@@ -132,10 +132,7 @@ class Pools:
                     self._open[pool.id] = pool
                     pool.rings.on_earlier_cache(self._earlier_slots)
                     self._instruct()
-                    with (
-                        switchboard.connecting(pool.id, pool.fronts),
-                        switchboard.registering(pool.id, pool.rings.workers),
-                    ):
+                    with switchboard.connecting(pool.id, pool.rings.workers, pool.fronts):
                         await pool.metrics.follow()
             except* (UserError, OSError) as errors:
                 notice = (

@@ -6,6 +6,7 @@ from contextlib import asynccontextmanager
 
 import structlog
 
+from relay.backend.interface import PAGE_SLOTS
 from relay.cluster.plan import MAX_IDLE_RINGS, Forwarded, Member, Peer, Plan, View
 from relay.control import wire
 from relay.control.election import Candidacy, dissent, run_planner
@@ -181,10 +182,17 @@ class Rings:
             is_named=self.is_named,
             rings=len(self.view.plans),
             cache_slots=tuple(self.cache_slots),
+            regrown_slots=self._regrown_slots,
             is_emulated=self.emulated is not None,
             load=self._placer.load(self._now_s()),
             down_s=min(self._placer.down_s(self._now_s()), MAX_SECONDS),
         )
+
+    @property
+    def _regrown_slots(self) -> int:
+        short = (plan for plan in self.view.plans.values() if plan.former)
+        hopeful = (plan for plan in short if not any(peer.name in self._gone() for peer in plan.former))
+        return PAGE_SLOTS * max((plan.most_pages for plan in hopeful), default=0)
 
     @property
     def problem(self) -> Problem | None:
@@ -305,7 +313,7 @@ class Rings:
         monitor, straggling, bars = self._placer.monitor, list[int](), 0
         while True:
             self._links.heartbeat(self._host.now_s())
-            monitor.tick(now_s := self._now_s())
+            monitor.tick(now_s := self._clock.beat(self._host.now_s()))
             self._perform(self._placer.tick(now_s, self._clock.take_hiccups_s()))
             if straggling != (straggling := [n for n, r in monitor.rings.items() if r.stragglers.has_one]):
                 log.warning("rings with a straggler", rings=straggling)

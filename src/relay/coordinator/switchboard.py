@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, closing, contextmanager
+from typing import NamedTuple
 
 from relay.cluster.protocols import EDITION
 from relay.control.host import Host
@@ -13,11 +14,15 @@ from relay.ring.messages import ProtocolError
 from relay.transport.connection import Connection
 
 
+class _Pool(NamedTuple):
+    workers: Workers
+    fronts: Fronts | None
+
+
 class Switchboard:
     def __init__(self, host: Host) -> None:
         self._host = host
-        self._pools: dict[str, Fronts] = {}
-        self._workers: dict[str, Workers] = {}
+        self._pools: dict[str, _Pool] = {}
         self._links: dict[Connection, Fronts | Workers] = {}
 
     @asynccontextmanager
@@ -26,20 +31,12 @@ class Switchboard:
             yield
 
     @contextmanager
-    def connecting(self, pool: str, fronts: Fronts) -> Iterator[None]:
-        self._pools[pool] = fronts
+    def connecting(self, pool: str, workers: Workers, fronts: Fronts | None) -> Iterator[None]:
+        self._pools[pool] = _Pool(workers, fronts)
         try:
             yield
         finally:
             del self._pools[pool]
-
-    @contextmanager
-    def registering(self, pool: str, workers: Workers) -> Iterator[None]:
-        self._workers[pool] = workers
-        try:
-            yield
-        finally:
-            del self._workers[pool]
 
     def _on_frame(self, connection: Connection, frame: bytes) -> None:
         try:
@@ -53,8 +50,8 @@ class Switchboard:
         holder = connection.holder
         if holder.role == "worker":
             record = record_in(frame)
-            if record.edition == EDITION and record.pool in self._workers:
-                self._links[connection] = self._workers[record.pool]
+            if record.edition == EDITION and record.pool in self._pools:
+                self._links[connection] = self._pools[record.pool].workers
             return self._links.get(connection)
         if holder.role != "front":
             raise ProtocolError(f"{holder.name} is no front")
@@ -62,7 +59,7 @@ class Switchboard:
             raise ProtocolError(f"{holder.name} has been removed from the cluster")
         if not isinstance(hello := next(iter(decode(FROM_FRONT, frame)), None), Hello):
             raise ProtocolError("the first message must say who is calling")
-        if fronts := self._pools.get(hello.pool):
+        if fronts := self._pools[hello.pool].fronts if hello.pool in self._pools else None:
             fronts.greet(connection, hello)
             self._links[connection] = fronts
         return fronts

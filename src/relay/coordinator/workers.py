@@ -9,6 +9,7 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 from functools import partial
 from itertools import islice
+from types import MappingProxyType
 from typing import NamedTuple, cast
 
 import structlog
@@ -20,6 +21,7 @@ from relay.control.etcd.bodies import EtcdError
 from relay.control.host import Host
 from relay.control.links import HEARTBEAT
 from relay.control.membership import Membership
+from relay.control.namesakes import about_namesakes
 from relay.control.wire import MAX_RECORD_BYTES
 from relay.control.worker_records import WorkerRecords
 from relay.placement.timing import Timing
@@ -35,10 +37,11 @@ log = structlog.get_logger()
 class _Told(NamedTuple):
     """What every worker has been sent."""
 
-    is_in_touch: bool
-    plans: dict[int, Plan]
-    workers: frozenset[Peer]
-    to_drain: frozenset[Peer]
+    is_in_touch: bool = False
+    plans: Mapping[int, Plan] = MappingProxyType({})
+    workers: frozenset[Peer] = frozenset()
+    to_drain: frozenset[Peer] = frozenset()
+    namesakes: frozenset[Peer] = frozenset()
 
 
 class Workers:
@@ -56,12 +59,16 @@ class Workers:
         self._records = WorkerRecords(membership.member.peer, timing)
         membership.freshest = self._records.freshest
         self._callers: dict[Connection, float] = {}  # When each last spoke.
-        self._told = _Told(False, {}, frozenset(), frozenset())
+        self._told, self._namesakes = _Told(), frozenset[Peer]()
 
     async def run(self) -> None:
         """For ever. `membership` must be running."""
+        paused_s = self._paused_s
         try:
             while True:
+                before_s, paused_s = paused_s, self._paused_s
+                self._records.on_pause(paused_s - before_s, self._now_s())
+                self._look_for_namesakes()
                 self.tell()
                 self._drop_silent_callers()
                 await self._correct_etcd()
@@ -69,6 +76,11 @@ class Workers:
         finally:
             for connection in list(self._callers):
                 connection.abort()
+
+    @property
+    def _paused_s(self) -> float:
+        """In all."""
+        return self._host.now_s() - self._now_s()
 
     def on_echo(self, worker: Peer) -> None:
         self._records.hear(worker, self._now_s())
@@ -94,7 +106,8 @@ class Workers:
         view, entries = self._membership.view, self._membership.snapshot.entries
         workers = frozenset(each.peer for each in view.members.values() if each.role == "worker")
         to_drain = frozenset(peer for peer in workers if keys.drain_key(peer) in entries)
-        before, self._told = self._told, _Told(self._membership.is_in_touch, view.plans, workers, to_drain)
+        before = self._told
+        self._told = _Told(self._membership.is_in_touch, view.plans, workers, to_drain, self._namesakes)
         if self._told == before:
             return
         news = self._news(before if before.plans.keys() <= view.plans.keys() else None)
@@ -105,7 +118,7 @@ class Workers:
             connection.send(frame)
 
     def _news(self, before: _Told | None) -> wire.News:
-        told, known = self._told, before or _Told(False, {}, frozenset(), frozenset())
+        told, known = self._told, before or _Told()
         return wire.News(
             is_whole=before is None,
             is_in_touch=told.is_in_touch,
@@ -113,6 +126,7 @@ class Workers:
             came=_in_order(told.workers - known.workers),
             went=_in_order(known.workers - told.workers),
             to_drain=_in_order(told.to_drain - known.to_drain),
+            namesakes=_in_order(told.namesakes) if told.namesakes - known.namesakes else (),
         )
 
     def _take(self, name: str, record: wire.Record, reply: Callable[[wire.News], None]) -> None:
@@ -124,6 +138,11 @@ class Workers:
         if record.wants_all:
             fingerprints = {each.fingerprint for each in self._membership.view.gateways}
             reply(replace(self._news(None), fingerprints=tuple(sorted(fingerprints))))
+
+    def _look_for_namesakes(self) -> None:
+        before, self._namesakes = self._namesakes, self._records.namesakes(self._now_s())
+        for name in sorted({peer.name for peer in self._namesakes - before}):
+            log.warning("namesakes", notice=about_namesakes(name, self._namesakes))
 
     def _drop_silent_callers(self) -> None:
         since_s = self._now_s() - self._timing.lease_s

@@ -39,9 +39,6 @@ from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Job, ProtocolError
 from relay.transport.connection import Connection, Redialer
 
-# Readers that are woken in one pass of the event loop. With more tokens than it can write one by one, each
-# stream's then leave a few at a time, and passes stay short for refusals and heartbeats.
-WAKES_A_PASS = 16
 HEADERS_S = Timing().headers_s
 
 Reply = TypeVar("Reply", Identity, Answer, Recorded)
@@ -90,20 +87,23 @@ class Stream:
         if held.failure and not held.is_accepted:
             raise _error_for(held.failure)
 
-    async def read(self, wait_s: float, at_once: AtOnce | None = None) -> Progress:
+    async def read(
+        self, wait_s: float, at_once: AtOnce | None = None, left_s: Callable[[], float] = float
+    ) -> Progress:
         """All that is new, or nothing after `wait_s`. Raises StreamError once every token has been read.
 
         Tokens that come meanwhile are offered to `at_once`, which spares waking a task for each. The first
-        that it declines are returned.
+        that it declines are returned. Those that it takes may put off the end of the wait, as `left_s` says.
         """
         held = self._held
         if self._read == len(held.tokens) and not (held.failure or held.is_out_of_room):
             self._news.clear()
-            timer, self._at_once = asyncio.get_running_loop().call_later(wait_s, self._wake_task), at_once
+            self._timer = asyncio.get_running_loop().call_later(wait_s, self._end_wait, left_s)
+            self._at_once = at_once
             try:
                 await self._news.wait()
             finally:
-                timer.cancel()
+                self._timer.cancel()
                 self._at_once = None
         declined, self._declined = self._declined, None
         if isinstance(declined, Exception):
@@ -113,6 +113,18 @@ class Stream:
         if held.failure and not held.is_out_of_room:
             raise _error_for(held.failure)
         return Progress((), (), (), is_out_of_room=held.is_out_of_room)
+
+    def _end_wait(self, left_s: Callable[[], float]) -> None:
+        if wait_s := left_s():
+            self._timer = asyncio.get_running_loop().call_later(wait_s, self._end_wait, left_s)
+        else:
+            self._wake_task()
+
+    def wait_in(self, unwoken: WakeQueue) -> None:
+        if self._read > self._resumed:
+            unwoken.add(self.wake)
+        else:
+            unwoken.add_new(self.wake, self._held.job.tenant)
 
     def wake(self) -> None:
         held = self._held
@@ -232,7 +244,7 @@ class Coordinators:
     async def readers_turn(self) -> None:
         """Waits for as long as a stream's new token would, to be written."""
         if self._unwoken:
-            self._unwoken.add((woken := asyncio.Event()).set, "", has_begun=True)
+            self._unwoken.add((woken := asyncio.Event()).set)
             await woken.wait()
 
     def is_outdated(self, spec: Spec) -> bool:
@@ -407,7 +419,7 @@ class Coordinators:
         for effect in effects:
             if isinstance(effect, HeldStream):
                 if stream := self._streams.get(effect):
-                    self._unwoken.add(stream.wake, effect.job.tenant, has_begun=stream.has_begun)
+                    stream.wait_in(self._unwoken)
             elif isinstance(effect, Question):
                 if answered := self._questions.get(effect):
                     answered.set()
@@ -416,15 +428,17 @@ class Coordinators:
                     link[1].send(effect.message)
                 elif isinstance(effect, Redial):
                     link[1].connection.abort()
-        if self._unwoken and not self._is_waking:
-            self._is_waking = True
-            self._loop.call_soon(self._wake_readers)
+        if not self._is_waking:
+            self._wake_in_next_pass()
 
-    def _wake_readers(self) -> None:
-        self._unwoken.wake(WAKES_A_PASS)
+    def _wake_in_next_pass(self) -> None:
         self._is_waking = bool(self._unwoken)
         if self._is_waking:
-            self._loop.call_soon(self._wake_readers)
+            self._loop.call_soon(self._wake_readers, self._host.now_s())
+
+    def _wake_readers(self, since_s: float) -> None:
+        self._unwoken.wake(self._host.now_s() - since_s)
+        self._wake_in_next_pass()
 
 
 class Cells(NamedTuple):
@@ -436,6 +450,10 @@ class Cells(NamedTuple):
     @property
     def cache_slots(self) -> Sequence[int]:
         return self.coordinators.front.table.cache_slots(self.spec)
+
+    @property
+    def regrown_slots(self) -> int:
+        return self.coordinators.front.table.regrown_slots(self.spec)
 
     @property
     def ring_count(self) -> int:

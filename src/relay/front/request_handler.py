@@ -82,9 +82,7 @@ class RequestHandler(Response):
             await refusal.response()(scope, receive, send)
             return
         self._receipt.on_admitted()
-        buffer = SendBuffer(
-            send, self._admissions.unsent_bytes, self._request.tenant, scope.get("write_at_once")
-        )
+        buffer = SendBuffer(send, self._admissions.unsent_bytes, self._request.tenant, scope.get("short_cut"))
         try:
             async with asyncio.TaskGroup() as tasks:
                 delivering = tasks.create_task(buffer.deliver())
@@ -234,7 +232,8 @@ class RequestHandler(Response):
                 if choice.finish_reason is not None:
                     self._streams.pop(choice.index).finish()
                     return
-            progress = await _next_progress(stream, writer, write_if_plain)
+            with writer.text_run(choice, timer) as run:
+                progress = await _next_progress(stream, writer, run.write if run else write_if_plain)
 
     async def _pass_on(self, choice: Choice, progress: Progress, writer: Writer) -> Piece:
         piece = await choice.checked(
@@ -294,12 +293,12 @@ def _unscored(choice: Choice) -> int:
 def _write_if_plain(
     choice: Choice, writer: Writer, buffer: SendBuffer, timer: ChoiceTimer, progress: Progress
 ) -> bool:
-    """Nearly every token goes this way from a coordinator's link to a client's socket, waking no task."""
+    """For a choice that can have no `TextRun`. Like that, it spares waking the choice's task."""
     buffer.check_share()
     if len(tokens := progress.tokens) > PIECE_TOKENS:
         return False
     if (text := choice.take_if_text(progress)) is not None:
-        writer.put_text(choice, tokens, text)
+        writer.put(choice, Piece.of_text(tokens, text))
     elif piece := choice.take_if_plain(progress):
         writer.put(choice, piece)
     else:
@@ -326,7 +325,9 @@ async def _next_progress(stream: Stream, writer: Writer, at_once: AtOnce) -> Pro
     """The next that needs the choice's own task, or none if it is time for a keep-alive."""
     while True:
         # With the first token comes the count of those that were cached.
-        progress = await stream.read(writer.wait_s, at_once if stream.has_begun else None)
+        progress = await stream.read(
+            writer.wait_s, at_once if stream.has_begun else None, lambda: writer.wait_s
+        )
         if progress.tokens or progress.is_out_of_room or not writer.wait_s:
             return progress
 

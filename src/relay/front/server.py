@@ -128,7 +128,10 @@ async def _watch_load(models: Models, room: Room) -> None:
     def judge(_lag_s: float) -> None:
         room.see(time.monotonic(), is_late=lateness.is_late() or coordinators.are_late)
 
-    await watch_lag(models.metrics.lag_s.observe, lateness.observe, judge, turn=coordinators.readers_turn)
+    await asyncio.gather(
+        watch_lag(models.metrics.lag_s.observe, lateness.observe, turn=coordinators.readers_turn),
+        watch_lag(judge),  # It waits for no turn, since the room grows while it is not told of lateness.
+    )
 
 
 async def _ended_by(stop: Callable[[], None], serving: asyncio.Task[None]) -> None:

@@ -14,6 +14,7 @@ from relay.transport.tcp import allow_many_connections
 GC_THRESHOLDS = (5000, 4, 200)
 # Those count objects, and not bytes or time. What failed requests leave in cycles could wait for days.
 FULL_COLLECTION_EVERY_S = 300.0
+RETURN_EVERY_S = 30.0
 LAG_PERIOD_S = 0.02
 LATE_S, LAGS_KEPT = 0.1, 8
 LAG_SECONDS = (0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 5)
@@ -36,6 +37,13 @@ async def collect_garbage() -> None:
     while True:
         await asyncio.sleep(FULL_COLLECTION_EVERY_S)
         gc.collect()
+
+
+async def keep_returning_memory() -> None:
+    """For ever. Each TLS connection has a large buffer, and as they come and go they touch all the heap."""
+    while True:
+        await asyncio.sleep(RETURN_EVERY_S)
+        return_freed_memory()
 
 
 async def watch_lag(

@@ -2,6 +2,7 @@
 
 import copy
 import hashlib
+import re
 import zlib
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -17,7 +18,7 @@ from relay.model.adapters import refuse_adapter
 from relay.model.config import INT8_HEAD_MULTIPLE, Config, KvCacheDtype
 from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
-from relay.model.gguf_file import model_name, only_gguf_in, read_gguf
+from relay.model.gguf.file import model_name, only_gguf_in, read_gguf
 from relay.model.hugging_face import read_folder, shards_of
 from relay.model.quantization import QUANTIZATIONS
 from relay.model.stored import KINDS, Extent, Source
@@ -25,6 +26,8 @@ from relay.model.stored import KINDS, Extent, Source
 __all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint"]
 
 TOY = Path(__file__).parent / "toy"
+_HUB_FOLDER = re.compile(r"/models--([^/]+?)--([^/]+)/snapshots/\w+$")
+COMMIT = re.compile("[0-9a-f]{40}")
 LFS_POINTER = b"version https://git-lfs"
 
 
@@ -58,6 +61,15 @@ class Checkpoint:
         if digests is not None and digests.keys() != self.tensors.keys():
             raise CheckpointError(f"{path} has other tensors than the model that was expected")
 
+    @property
+    def title(self) -> str:
+        """For messages. A folder from the Hub is named for its commit, which tells people nothing."""
+        if cached := _HUB_FOLDER.search(str(self.path)):
+            return f"{cached[1]}/{cached[2]}"
+        if COMMIT.fullmatch(self.name):  # A joiner's copy.
+            return f"{self.config.weights / 1e6:,.0f}M@{self.name[:8]}"
+        return self.name
+
     def quantized(self, quantization: str | None, kv_cache_dtype: KvCacheDtype = "auto") -> "Checkpoint":
         """As `--quantize` and `--kv-cache-dtype` serve it. Raises CheckpointError."""
         return self._with_rounded_weights(quantization).with_cache(kv_cache_dtype)
@@ -89,7 +101,7 @@ class Checkpoint:
         except CheckpointError:
             raise
         except Exception as error:  # `tokenizers` raises nothing more particular.
-            raise CheckpointError(f"cannot read the tokenizer in {self.path}: {error!r}") from error
+            raise CheckpointError(f"cannot read the tokenizer in {self.path}: {error}") from error
 
     def tokenizer_json(self) -> str:
         """As it was when first asked for, and so as it is in the fingerprint, whatever befalls the file."""
@@ -116,7 +128,7 @@ class Checkpoint:
                 digest.update(piece)
                 yield piece
         except OSError as error:
-            raise CheckpointError(f"cannot read {name} from {self.path}: {error!r}") from error
+            raise CheckpointError(f"cannot read {name} from {self.path}: {error.strerror}") from error
         if digest.hexdigest() != self.digests()[name]:
             raise CheckpointError(f"{name} in {self.path} is damaged, or has changed since it was opened")
 
@@ -130,7 +142,9 @@ class Checkpoint:
         """A short name for the weights and the configuration together, as they are stored."""
         stored = self._source.tensors
         tensors = [(name, stored[name].kind, self.digests()[name]) for name in sorted(stored)]
-        return hashlib.sha256(msgspec.json.encode((self._source.config, tensors))).hexdigest()[:16]
+        return hashlib.sha256(msgspec.json.encode((self._source.config.as_stated(), tensors))).hexdigest()[
+            :16
+        ]
 
     def loaded_digest(self) -> str:
         """Likewise as they are loaded, which decides the tokens."""
@@ -150,9 +164,15 @@ def open_checkpoint(path: Path | None = None, digests: Digests | None = None) ->
         if path.is_dir():
             names = [each.name for each in path.iterdir()]
             refuse_adapter(path, names, "move those files out, or serve a folder of links to the others")
-        if path.is_dir() and not (path / "config.json").exists():
-            path = only_gguf_in(path) or path
+        path = model_in(path)
         return Checkpoint(path, _read(path), digests)
+
+
+def model_in(path: Path) -> Path:
+    """The path itself, or the GGUF file that is all of a folder's weights."""
+    if not path.is_dir() or ((path / "config.json").exists() and any(path.glob("*.safetensors"))):
+        return path
+    return only_gguf_in(path) or path
 
 
 @contextmanager
@@ -166,8 +186,10 @@ def reading(path: Path) -> Iterator[None]:
         raise
     except UserError as error:
         raise CheckpointError(str(error)) from None
+    except OSError as error:
+        raise CheckpointError(f"cannot read {error.filename or path}: {error.strerror}") from None
     except Exception as error:  # A field of the wrong type can raise almost anything.
-        raise CheckpointError(f"cannot read the model at {path}: {error!r}") from error
+        raise CheckpointError(f"the model at {path} has a file that breaks its format: {error}") from error
 
 
 def _read(path: Path) -> Source:

@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from relay.model import gguf_file, hugging_face
+from relay.model import hugging_face
 from relay.model.architectures import for_gguf, for_hugging_face
 from relay.model.architectures.architecture import Fields
 from relay.model.architectures.llama import LLAMA
@@ -22,6 +22,8 @@ from relay.model.config import EMBEDDING, OUTPUT, OUTPUT_NORM, Config, Shapes
 from relay.model.entries import harmless
 from relay.model.errors import CONVERT_A_HEAD
 from relay.model.fused import Tensors, unfuse
+from relay.model.gguf import file as gguf_file
+from relay.model.gguf.vocabulary import vocabulary_in
 from relay.model.quantization import as_int8
 from relay.model.stored import FLOAT_KINDS, TOKEN_IDS, Source
 from relay.options import NO_DRAFT_MODEL, ServingOptions
@@ -74,7 +76,7 @@ class DraftModel(NamedTuple):
 
     def describe(self) -> str:
         kinds = {None: "draft model", "eagle3": "EAGLE-3 head", "mtp": "MTP head of"}
-        return f"the {kinds[self.checkpoint.config.head]} {self.checkpoint.name}"
+        return f"the {kinds[self.checkpoint.config.head]} {self.checkpoint.title}"
 
 
 class _MismatchError(CheckpointError):
@@ -97,10 +99,19 @@ def open_draft_model(
         draft = head or _sibling(open_checkpoint(path), served, checks_tokens)
     except _MismatchError as error:
         raise CheckpointError(
-            f"{path.name} cannot draft for {served.name}: {error}. "
+            f"{path.name} cannot draft for {served.title}: {error}. "
             "Give --draft-model a head that was trained for this model, or a small model of its family"
         ) from None
-    cache = served.config.kv_cache_dtype if draft.checkpoint.config.allows_int8_cache else "auto"
+    return _with_cache_like(served, draft)
+
+
+def as_sibling(draft: Checkpoint, served: Checkpoint) -> DraftModel:
+    """For sizing. Their tokens are not compared."""
+    return _with_cache_like(served, _sibling(draft, served, checks_tokens=False))
+
+
+def _with_cache_like(served: Checkpoint, draft: DraftModel) -> DraftModel:
+    cache = served.config.kv_cache_dtype if draft.checkpoint.config.suits_int8_cache else "auto"
     return draft._replace(checkpoint=draft.checkpoint.with_cache(cache))
 
 
@@ -136,7 +147,7 @@ def _head_in_gguf(path: Path, served: Checkpoint) -> DraftModel | None:
     shape = gguf_file.under(f"{name}.", fields)
     if name != "eagle3" and path != served.path and "blk.0.attn_norm.weight" in tensors:
         return None
-    config = gguf_file.common_config(shape, gguf_file.under("tokenizer.ggml.", fields), tensors)
+    config = gguf_file.common_config(shape, vocabulary_in(fields), tensors)
     if name == "eagle3":
         divisors = tensors.pop(gguf_file.ROPE_DIVISORS, None)
         config = gguf_file.with_divisors(config, divisors) if divisors else config
@@ -218,6 +229,7 @@ def _as_mtp(served: Checkpoint, config: Config) -> Config:
     """An MTP head is one of its model's attention layers."""
     sizes = [(each.layers, each.width, each.vocabulary) for each in (config, served.config)]
     _require(sizes[0] == sizes[1], "it is the head of a model of another size")
+    config = replace(config, indexer=config.indexer and replace(config.indexer, sharing=()))
     return replace(config, layers=1, recurrent_layers=(), delta_net=None, dense_layers=(), head="mtp")
 
 

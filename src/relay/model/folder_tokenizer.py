@@ -1,8 +1,9 @@
 """A Hugging Face folder's tokenizer: `tokenizer.json`, with the tokens that the files beside it declare."""
 
+import reprlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, NotRequired, TypedDict
 
 import msgspec
 from msgspec import Struct
@@ -17,8 +18,9 @@ from relay.model.chat_templates import (
     tokenizers_templates,
 )
 from relay.model.end_tokens import end_tokens
+from relay.model.entries import typed
 from relay.model.errors import CheckpointError, unsupported
-from relay.model.gguf_tokenizer import from_tiktoken
+from relay.model.gguf.tokenizer import from_tiktoken
 from relay.system.user_files import read_json, read_text
 
 TOKENIZER, TIKTOKEN = "tokenizer.json", "tiktoken.model"
@@ -34,11 +36,17 @@ class _Model(Struct):
     vocab: dict[str, int] | list[tuple[str, float]] = {}
 
 
+class _Added(TypedDict):
+    id: int
+    content: str
+    special: NotRequired[bool]
+
+
 class _Outline(Struct):
     """As much of `tokenizer.json` as names its tokens. Workers need that, and building it takes seconds."""
 
     model: _Model = msgspec.field(default_factory=_Model)
-    added_tokens: list[dict[str, Any]] = []
+    added_tokens: list[_Added] = []
 
 
 class FolderTokenizer:
@@ -48,8 +56,11 @@ class FolderTokenizer:
         declared = self._settings.get("added_tokens_decoder")
         if declared is None:  # Only then does `transformers` read the older files.
             self._settings |= read_json(folder / OLD_NAMES)
-            declared = {token: {"content": text} for text, token in read_json(folder / OLD_ADDED).items()}
-        self._declared = {int(token): entry for token, entry in declared.items()}
+            old = typed(OLD_ADDED, read_json(folder / OLD_ADDED), dict[str, int])
+            declared = {str(token): {"content": text} for text, token in old.items()}
+        self._declared = typed("added_tokens_decoder", declared, dict[int, dict[str, Any]])
+        for entry in self._declared.values():
+            _text(entry)
         for setting in OVERRULING_SETTINGS:
             if self._settings.get(setting):
                 raise unsupported(f"a tokenizer with {setting}")
@@ -66,7 +77,7 @@ class FolderTokenizer:
 
     def end_tokens(self, listed: list[int], vocabulary: int) -> tuple[int, ...]:
         outline = self._outline()
-        added = {entry["id"]: entry for entry in outline.added_tokens}
+        added: dict[int, dict[str, Any]] = {entry["id"]: {**entry} for entry in outline.added_tokens}
         added |= {token: added.get(token, {}) | entry for token, entry in self._declared.items()}
         pieces = outline.model.vocab
         texts = (
@@ -143,5 +154,7 @@ def fallbacks_wanted(folder: Path) -> Iterator[str]:
         yield from PROCESSOR_FILES
 
 
-def _text(token: str | dict[str, str]) -> str:
-    return token if isinstance(token, str) else token["content"]
+def _text(token: object) -> str:
+    if isinstance(text := token.get("content") if isinstance(token, dict) else token, str):
+        return text
+    raise CheckpointError(f"the tokenizer's settings list {reprlib.repr(token)}, which is no token")

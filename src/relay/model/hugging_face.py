@@ -1,30 +1,36 @@
 """Opens a checkpoint folder in Hugging Face's layout, sharded or not."""
 
-import json
 import math
 import re
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from relay.model.architectures import for_hugging_face
 from relay.model.architectures.architecture import ROPE, Architecture, Fields, read_rope
+from relay.model.architectures.mistral3 import MISTRAL_SMALL
 from relay.model.architectures.yarn import with_folders_yarn
-from relay.model.config import Config
-from relay.model.entries import Known, TrackedEntries, harmless
+from relay.model.config import Activation, Config, Few, Rope
+from relay.model.entries import Known, TrackedEntries, harmless, typed
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.folder_tokenizer import FALLBACK_FILES, TOKENIZER_FILES, FolderTokenizer
-from relay.model.fused import Tensors, fusions, unfuse
+from relay.model.fused import Tensors, fusions, stacked, unfuse
 from relay.model.known import CONFIG_FIELDS, FOLDER_TENSORS
+from relay.model.labels import Kinds, kinds_by_label
 from relay.model.stored import (
     BYTE_KINDS,
+    FLOAT_KINDS,
+    KINDS,
     WIDENED_TO,
     Extent,
     Scales,
     Source,
     StoredTensor,
     cut_short,
+    refuse_cut_short,
     stored_at,
 )
 from relay.system.disk import NAME_PATTERN
@@ -38,23 +44,33 @@ LIBRARY_DEFAULTS = {"temperature": 1, "top_k": 50, "top_p": 1, "repetition_penal
 LATER_SETTINGS = ("min_p", "presence_penalty", "max_new_tokens")  # They wrote none of these.
 MTP_LAYER = re.compile(r"model\.layers\.(\d+)\.eh_proj\.weight")
 MAX_HEADER_BYTES = 100 * 2**20
-QUANTIZATIONS = {"fp8", "float-quantized", "mxfp4"}
+ACTIVATIONS: dict[str, Activation] = {
+    **dict.fromkeys(("silu", "swish"), "silu"),
+    **dict.fromkeys(("gelu_pytorch_tanh", "gelu_python_tanh", "gelu_new", "gelu_fast"), "gelu_tanh"),
+}
 
 Listing = Mapping[str, tuple[Extent, Fields]]  # By a tensor's name, its file's header and its entry there.
+
+
+class _Entry(msgspec.Struct):
+    dtype: str
+    shape: tuple[int, ...]
+    data_offsets: tuple[int, int]
 
 
 def read_folder(folder: Path) -> Source:
     if not (fields := read_json(folder / "config.json")):
         raise unsupported(f"{folder}, which has no config.json,")
-    architecture, config = for_hugging_face(fields.get("model_type")), read_config(fields, ())
-    tokenizer = FolderTokenizer(folder, may_be_tiktoken=fields["model_type"] == "kimi_k2")
+    architecture, config = _architecture_of(fields), read_config(fields, ())
+    tokenizer = FolderTokenizer(folder, may_be_tiktoken=fields["model_type"].startswith("kimi_k2"))
     listing = list_folder(folder, tokenizer.file_name)
     generation = read_json(folder / GENERATION) or _generation_in_config(fields)
-    listed = _end_of_text(fields, fields.get("text_config", {}), generation)
+    listed = _end_of_text(fields, _nested(fields, "text_config"), generation)
     config = replace(
         config,
         end_of_text=tokenizer.end_tokens(listed, config.vocabulary),
-        tied=config.tied and "lm_head.weight" not in listing,  # Merged fine-tunes have their own after all.
+        tied=config.tied
+        and not _has(listing, "lm_head.weight"),  # Merged fine-tunes have their own after all.
     )
     small = [Extent.whole(f) for name in (*SMALL_FILES, *FALLBACK_FILES) if (f := folder / name).is_file()]
     return Source(
@@ -62,7 +78,7 @@ def read_folder(folder: Path) -> Source:
         _all_tensors(listing, architecture, config),
         (*small, *sorted({header for header, _ in listing.values()})),
         lambda: tokenizer.build(config.vocabulary),
-        tokenizer.chat_templates,
+        architecture.with_own_template(tokenizer.chat_templates),
         tokenizer.special_tokens,
         has_head="mtp.fc.weight" in listing or f"model.layers.{config.layers}.eh_proj.weight" in listing,
         generation=generation,
@@ -87,7 +103,8 @@ def _all_tensors(listing: Listing, architecture: Architecture, config: Config) -
 
 
 def shards_of(folder: Path) -> list[str]:
-    return sorted(set(read_json(folder / INDEX).get("weight_map", {}).values())) or [UNSHARDED]
+    shards = typed("weight_map", read_json(folder / INDEX).get("weight_map", {}), dict[str, str])
+    return sorted(set(shards.values())) or [UNSHARDED]
 
 
 def list_folder(folder: Path, *also_needed: str) -> Listing:
@@ -109,17 +126,34 @@ def list_folder(folder: Path, *also_needed: str) -> Listing:
 
 def read_config(given: Fields, end_of_text: tuple[int, ...], known: Known = CONFIG_FIELDS) -> Config:
     """Read the fields of a `config.json`. Of a multimodal model, only those of its text model."""
-    architecture = for_hugging_face(given.get("model_type"))
+    architecture = _architecture_of(given)
     fields = TrackedEntries(_flattened(given, architecture), architecture.defaults)
-    if for_hugging_face(fields["model_type"]) is not architecture:
+    if fields["model_type"] not in architecture.model_types:
         raise unsupported(f"a {fields['model_type']} within a {given['model_type']}")
-    method, form = (fields.get(f"quantization_config.{name}") for name in ("quant_method", "format"))
-    if any(name.startswith("quantization_config.") for name in fields) and not QUANTIZATIONS & {method, form}:
-        raise unsupported(f"the quantization {form or method!r}")
-    heads, activation = fields["num_attention_heads"], fields.get("hidden_act", "silu")
-    if activation not in ("silu", "gelu_pytorch_tanh"):
+    with fields.naming_faults():
+        kinds_by_label(fields)
+        config = architecture.from_hugging_face(_common_config(fields, end_of_text, architecture), fields)
+        config = with_folders_yarn(config, fields)
+    fields.refuse_other_fields(known, architecture.known)
+    return config
+
+
+def _architecture_of(given: Fields) -> Architecture:
+    if (given.get("model_type"), _nested(given, "text_config").get("model_type")) == ("mistral3", "mistral"):
+        return MISTRAL_SMALL
+    return for_hugging_face(given.get("model_type"))
+
+
+def stated_kinds(given: Fields) -> Kinds:
+    """Those that a `config.json` says its weights are loaded in."""
+    return kinds_by_label(_flattened(given, _architecture_of(given)))
+
+
+def _common_config(fields: Fields, end_of_text: tuple[int, ...], architecture: Architecture) -> Config:
+    if (activation := fields.get("hidden_act", "silu")) not in ACTIVATIONS:
         raise unsupported(f"the activation {activation!r}")
-    common = Config(
+    heads = typed("num_attention_heads", fields["num_attention_heads"], Few)
+    return Config(
         layers=fields["num_hidden_layers"],
         width=fields["hidden_size"],
         mlp_width=fields.get("moe_intermediate_size") or fields["intermediate_size"],
@@ -130,13 +164,10 @@ def read_config(given: Fields, end_of_text: tuple[int, ...], known: Known = CONF
         context=_context(fields),
         end_of_text=end_of_text,
         norm_epsilon=float(fields.get("rms_norm_eps", 1e-6)),
-        rope=read_rope(fields),
+        rope=Rope() if architecture.reads_own_rope else read_rope(fields),
         tied=fields.get("tie_word_embeddings", False),
-        activation="silu" if activation == "silu" else "gelu_tanh",
+        activation=ACTIVATIONS[activation],
     )
-    config = with_folders_yarn(architecture.from_hugging_face(common, fields), fields)
-    fields.refuse_other_fields(known, architecture.known)
-    return config
 
 
 def _context(fields: Fields) -> int:
@@ -151,20 +182,33 @@ def _context(fields: Fields) -> int:
 
 def _flattened(given: Fields, architecture: Architecture) -> Fields:
     """Nested fields get dotted names, so that each is accounted for. Rotation's are all under `ROPE`."""
-    fields = {**given, **given.get("text_config", {})}
-    fields.pop("text_config", None)
+    fields = dict(given)
+    fields |= _take(fields, "text_config")
     # `transformers` has written the second since version 5. Given both, it drops even the second's theta.
-    older, newer = (dict(fields.pop(name, None) or {}) for name in ("rope_scaling", "rope_parameters"))
-    newer |= newer.pop("full_attention", None) or {}
+    older, newer = _take(fields, "rope_scaling"), _take(fields, "rope_parameters")
+    newer |= _take(newer, "full_attention")
     if newer and any(newer.get(name) != value for name, value in older.items()):
-        raise unsupported("a rope_scaling that is not also in the rope_parameters beside it")
+        raise CheckpointError(
+            "the model's rope_scaling differs from the rope_parameters beside it, and programs disagree on "
+            "which counts. Move its fields into rope_parameters, with rope_type in place of type"
+        )
     rope = newer or older or dict(architecture.default_rope)
     nested = {
-        f"{ROPE}sliding_attention.": rope.pop("sliding_attention", None) or {},
+        f"{ROPE}sliding_attention.": _take(rope, "sliding_attention"),
         ROPE: rope,
-        "quantization_config.": fields.pop("quantization_config", None) or {},
+        "quantization_config.": _take(fields, "quantization_config"),
     }
     return fields | {prefix + name: value for prefix, each in nested.items() for name, value in each.items()}
+
+
+def _nested(fields: Fields, name: str) -> dict[str, Any]:
+    return dict(typed(name, fields.get(name) or {}, dict[str, Any]))
+
+
+def _take(fields: dict[str, Any], name: str) -> dict[str, Any]:
+    nested = _nested(fields, name)
+    fields.pop(name, None)
+    return nested
 
 
 def _list_tensors(file: Path) -> list[tuple[str, tuple[Extent, Fields]]]:
@@ -174,9 +218,17 @@ def _list_tensors(file: Path) -> list[tuple[str, tuple[Extent, Fields]]]:
             raise CheckpointError(f"{file} is not a safetensors file")
         if 8 + header_bytes > file.stat().st_size:
             raise cut_short(file)
-        entries = json.loads(stream.read(header_bytes))
+        try:
+            entries = msgspec.json.decode(stream.read(header_bytes), type=dict[str, dict[str, Any] | None])
+        except msgspec.DecodeError as error:
+            raise CheckpointError(f"{file} is not a safetensors file, or is damaged: {error}") from None
     header = Extent(file, 0, 8 + header_bytes)
-    return [(name.replace("language_model.", "", 1), (header, entry)) for name, entry in entries.items()]
+    return [(_in_text_model(name), (header, entry or {})) for name, entry in entries.items()]
+
+
+def _in_text_model(name: str) -> str:
+    """`transformers` saves Kimi K2.5's layers as blocks, as it does those of its vision tower."""
+    return name.replace("language_model.model.blocks.", "model.layers.").replace("language_model.", "", 1)
 
 
 def find_all(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
@@ -190,24 +242,34 @@ def find_all(listing: Listing, architecture: Architecture, config: Config) -> Te
 
 def _find(listing: Listing, architecture: Architecture, config: Config, name: str) -> StoredTensor | None:
     theirs = architecture.hugging_face_name(name) or ""
-    if "{expert}" in theirs and theirs.format(expert=0) not in listing:  # They are stacked in one tensor.
+    if "{expert}" in theirs and not _has(listing, theirs.format(expert=0)):  # They are stacked in one tensor.
         theirs = theirs.replace("{expert}.", "").removesuffix(".weight")
     if "{expert}" not in theirs:
         less_one = architecture.gains_less_one and name.endswith("norm.weight") and ".ssm_" not in name
-        tensor = locate(listing, theirs) if theirs in listing or f"{theirs}_blocks" in listing else None
+        tensor = locate(listing, theirs) if _has(listing, theirs) else None
         is_transposed = architecture.transposed_experts and name.endswith("_exps.weight")
         if tensor and is_transposed and not tensor.scales:
             tensor = tensor._replace(shape=(tensor.shape[0], *tensor.shape[:0:-1]), transposed=True)
         return tensor and tensor._replace(less_one=less_one, logarithm=name.endswith(".ssm_a"))
     assert config.experts
-    experts = [locate(listing, theirs.format(expert=expert)) for expert in range(config.experts.count)]
-    if len({expert._replace(extents=()) for expert in experts}) > 1:
-        raise unsupported(f"experts of several types or shapes in {name}")
-    extents = tuple(extent for expert in experts for extent in expert.extents)
-    return experts[0]._replace(shape=(len(experts), *experts[0].shape), extents=extents)
+    return stacked(name, [locate(listing, theirs.format(expert=at)) for at in range(config.experts.count)])
+
+
+def _has(listing: Listing, name: str) -> bool:
+    return any(name + suffix in listing for suffix in ("", "_blocks", "_packed"))
 
 
 def locate(listing: Listing, name: str) -> StoredTensor:
+    if f"{name}_packed" in listing:
+        words, units = _plain(listing, f"{name}_packed"), _plain(listing, f"{name}_scale")
+        shape = *words.shape[:-1], 8 * words.shape[-1]
+        least_inputs = KINDS["Q4_0"].weights * units.shape[-1]
+        fits = (
+            units.shape[:-1] == shape[:-1] and 0 < least_inputs <= shape[-1] and not shape[-1] % least_inputs
+        )
+        if not (fits and len(shape) > 1 and words.kind == "I32" and units.kind in FLOAT_KINDS):
+            raise CheckpointError(f"the packed weights and scales of {name} are not INT4 in groups of 32")
+        return _scaled(words._replace(kind="Q4_0", shape=shape), units)
     if f"{name}_blocks" in listing:
         blocks, units = _plain(listing, f"{name}_blocks"), _plain(listing, f"{name}_scales")
         if (blocks.kind, units.kind, blocks.shape) != ("U8", "U8", (*units.shape, 16)):
@@ -215,7 +277,7 @@ def locate(listing: Listing, name: str) -> StoredTensor:
         return _scaled(blocks._replace(kind="MXFP4", shape=(*units.shape[:-1], 32 * units.shape[-1])), units)
     if (tensor := _plain(listing, name)).kind == "F8_E4M3":
         units = _plain(listing, f"{name}_scale" if f"{name}_scale" in listing else f"{name}_scale_inv")
-        if units.kind in ("F32", "F16", "BF16"):
+        if units.kind in FLOAT_KINDS:
             return _scaled(tensor._replace(kind=WIDENED_TO, widened_from="FP8"), units)
     if tensor.kind in BYTE_KINDS:
         raise CheckpointError(f"{name} is of the type {tensor.kind}, which Relay cannot decode")
@@ -225,9 +287,12 @@ def locate(listing: Listing, name: str) -> StoredTensor:
 def _plain(listing: Listing, name: str) -> StoredTensor:
     if name not in listing:
         raise CheckpointError(f"the model lacks the tensor {name}")
-    header, entry = listing[name]
-    start = header.stop + entry["data_offsets"][0]
-    return stored_at(name, entry["dtype"], tuple(entry["shape"]) or (1,), header.file, start)
+    header, entry = listing[name][0], typed(name, listing[name][1], _Entry)
+    tensor = stored_at(
+        name, entry.dtype, entry.shape or (1,), header.file, header.stop + entry.data_offsets[0]
+    )
+    refuse_cut_short([tensor])
+    return tensor
 
 
 def _scaled(weights: StoredTensor, units: StoredTensor) -> StoredTensor:

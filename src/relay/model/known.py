@@ -42,11 +42,13 @@ CONFIG_FIELDS: Known = {
             for names in (
                 ("fmt", "scale_fmt", "activation_scheme", "*_per_tensor", "kv_cache_scheme", "config_groups"),
                 ("modules_to_*", "ignore", "ignored_layers", "dequantize"),
-                ("quantization_status", "global_compression_ratio", "version"),
+                ("quantization_status", "global_compression_ratio", "version", "producer"),
+                ("activation_scale_ub", "exclude_modules", "kv_cache_quant_algo", "is_checkpoint_fp8_*"),
             )
             for name in names
         )
     ),
+    "quantization_config.sparsity_config": lambda how: how.get("format") == "dense",  # Its zeros are stored.
     "quantization_config.weight_block_size": _are_powers_of_two,
     # Options that are off.
     **assumed(False, "attention_bias", "qkv_bias", "mlp_bias", "use_qk_norm", "use_sliding_window"),
@@ -62,13 +64,23 @@ CONFIG_FIELDS: Known = {
 FOLDER_TENSORS: Known = {
     **harmless("__metadata__"),
     **harmless("*.rotary_emb.inv_freq"),  # `transformers` too computes these anew.
-    **harmless("*.input_scale", "*.k_scale", "*.v_scale"),  # For rounding inputs and the KV cache to FP8.
+    # For rounding inputs and the KV cache to FP8.
+    **harmless("*.input_scale", "*.activation_scale", "*.k_scale", "*.v_scale"),
+    **harmless("*.weight_shape"),  # Of packed integers. Their scales and the config tell it too.
     **harmless("mtp.*"),  # See `draft_model`.
     **harmless(
         *(
             f"{within}{part}.*"
             for within in ("", "model.")
-            for part in ("visual", "vision_tower", "multi_modal_projector")
+            for part in (
+                "visual",
+                "vision_*",
+                "multi_modal_projector",
+                "mm_projector",
+                "audio_tower",
+                "embed_vision",
+                "embed_audio",
+            )
         )
     ),
 }
@@ -89,11 +101,12 @@ GGUF_SHAPE_FIELDS: Known = {
 GGUF_OTHER_FIELDS: Known = {
     # What the model is called, who made the file, and from what.
     **harmless("general.*", "split.*", "quantize.*", "imatrix.*", "mradermacher.*", "unsloth.*"),
-    # `gguf_tokenizer` reads these later.
+    # `gguf.tokenizer` reads these later.
     **harmless(*(f"tokenizer.ggml.{name}" for name in ("model", "pre", "tokens", "token_type", "scores"))),
     **harmless(*(f"tokenizer.ggml.{name}" for name in ("merges", "add_bos_token", "add_space_prefix"))),
     **harmless("tokenizer.ggml.normalizer.nfc", "tokenizer.ggml.*_token_id", "tokenizer.chat_template*"),
     **harmless("tokenizer.ggml.*_token_ids"),  # Ollama's, where several have one role.
+    **harmless("tokenizer.ggml.suppress_tokens"),  # A setting of generation: see `gguf.file._sampling`.
     **harmless("tokenizer.huggingface.json"),  # The same tokenizer again.
     **harmless("tokenizer.ggml.clean_spaces"),  # `transformers` never does that to a BPE's text.
     **assumed(False, "tokenizer.ggml.add_*_token", "tokenizer.ggml.remove_extra_whitespaces"),

@@ -6,7 +6,8 @@ are placed again in a few groups, and then one by one, while other streams run. 
 
 A long prompt can meet failure after failure by bad luck. So the only suspect at a failure is merely
 *accused*, and for a while none is placed. If the ring fails even so, all are cleared. The accused is guilty
-only if the ring works without it, and fails soon after it is back.
+only if the ring works without it, and fails soon after it is back. All are cleared too when the ring, with no
+request on it, falls silent for a while and answers again: its machines are starved, or its links drop.
 
 A case is about one place in a job's output, and outlives its request. A job that is sent again is a suspect
 as it nears that place, and a failure anywhere else is no evidence. For a tenant that varies its jobs, see
@@ -140,6 +141,10 @@ class Isolation:
         self._tentative[case.ring] = [*group, record]
         return True
 
+    def clear(self, ring: int) -> None:
+        """It fails without its suspects."""
+        self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
+
     def on_false_start(self, present: Sequence[Record]) -> None:
         """A generation has ended that was never seen to work. That proves nothing, so let the next one."""
         self._unproven.update(present)
@@ -154,7 +159,7 @@ class Isolation:
         if (away := self._accused_on(ring)) and away not in present and not away.placements:
             accusal = self._cases[away]
             if accusal.generation != generation and worked_s > accusal.failed_s:
-                self._cases = {record: case for record, case in self._cases.items() if case.ring != ring}
+                self.clear(ring)
         present = [r for r in present if r not in self._cases or self._cases[r].generation != generation]
         for record in present:
             if record in self._cases and self._cases[record].lies_ahead_of(record):

@@ -8,9 +8,10 @@ from relay.cluster.plan import Peer, Plan, Suspicion, View
 from relay.placement.backups import inherited
 from relay.placement.pings import Contact, detour_s, lateness_s
 from relay.placement.record import Ring
+from relay.placement.speed import Speed
 from relay.placement.states import POLICIES, Policy, Seen, State
 from relay.placement.stragglers import remote_stages
-from relay.placement.timing import HEARTBEAT_S, Timing
+from relay.placement.timing import FEW_WORKERS, HEARTBEAT_S, Timing
 from relay.store.copies import Backup
 
 
@@ -26,6 +27,8 @@ class Observation:
     unmet: Set[Peer] = frozenset()  # Not heard on their present links. Those that have just died are these.
     backups: Mapping[Peer, Backup] = field(default_factory=dict)  # Each stage's last word on its pages.
     longest_slots: Mapping[int, int] = field(default_factory=dict)  # By generation, as in `RingStatus`.
+    crowded: Set[int] = frozenset()  # Generations whose streams another ring would make clearly quicker.
+    rows_s: Mapping[Peer, float] = field(default_factory=dict)  # What a row has cost each twin stage.
 
     def policy(self, plan: Plan) -> Policy:
         return POLICIES[self.states.get(plan.generation, State.DOWN)]
@@ -39,9 +42,11 @@ class Monitor:
         self.rings: dict[int, Ring] = {}
         self.contacts: dict[Peer, Contact] = {}
         self.by_first_stage: dict[Peer, Ring] = {}
+        self.usual_speed = Speed(0, 0)
         self._timing, self._now_s = timing, 0.0
         self._is_loading: dict[Peer, bool] = {}  # Of every member.
         self._draining: set[Peer] = set()
+        self._has_spares = False
         self._watchful_until_s, self._is_alarmed = -math.inf, False
         self._hoped_s: dict[int, float] = {}  # By ring: when it was last open, or loading.
 
@@ -53,7 +58,7 @@ class Monitor:
 
     @property
     def is_watchful(self) -> bool:
-        """Whether some ring has lately had a stream, or anything has been amiss."""
+        """Whether anything has lately been amiss, or a small pool has had a stream."""
         return self._now_s < self._watchful_until_s
 
     def to_ping(self, now_s: float) -> list[Peer]:
@@ -114,8 +119,11 @@ class Monitor:
         self._is_loading = {member.peer: member.loading for member in view.members.values()}
         plans = (*view.plans.values(), *(ring.plan for ring in self.rings.values()))
         workers = [member.peer for member in view.members.values() if member.role == "worker"]
-        workers += [spec.worker for plan in plans for spec in plan.stages]
-        self.contacts = {peer: self.contacts.get(peer) or Contact(self._timing, now_s) for peer in workers}
+        staged = [spec.worker for plan in plans for spec in plan.stages]
+        self._has_spares = not set(workers) <= set(staged)
+        self.contacts = {
+            peer: self.contacts.get(peer) or Contact(self._timing, now_s) for peer in workers + staged
+        }
 
     def begin_generation(self, plan: Plan, now_s: float) -> None:
         before = self.rings.pop(plan.ring, None)
@@ -143,6 +151,8 @@ class Monitor:
     def tick(self, now_s: float) -> None:
         """Call at every heartbeat."""
         self._now_s, late_s = now_s, lateness_s(self.contacts.items())
+        if self.rings:
+            self.usual_speed = Speed.usual(ring.speed for ring in self.rings.values())
         for ring in self.rings.values():
             if now_s < ring.planned_s + self._timing.drain_s and self.is_loading(ring):
                 ring.answered_s = now_s
@@ -152,7 +162,8 @@ class Monitor:
             if ring.is_open or self.is_loading(ring):
                 self._hoped_s[ring.number] = now_s
             self._judge(ring, [late_s.get(spec.worker, 0) for spec in ring.plan.stages])
-        if any(ring.placements or ring.status.sequences for ring in self.rings.values()):
+        has_streams = any(ring.placements or ring.status.sequences for ring in self.rings.values())
+        if has_streams and len(self.contacts) <= FEW_WORKERS:
             self._watch(now_s, is_amiss=False)
         elif self._is_anything_late(now_s):
             self._watch(now_s, is_amiss=True)
@@ -168,6 +179,8 @@ class Monitor:
     def _judge(self, ring: Ring, late_s: list[float]) -> None:
         """With a twin, moving the streams is an experiment: if load made a stage slow, that ends."""
         twin = self.twin_of(ring)
+        is_crowded = twin is not None and (ring.meter.is_crowded or twin.meter.is_crowded)
+        ring.stragglers.is_needed = is_crowded and not self._has_spares
         if not ring.status.spare and not (twin and twin.status.spare):
             late_s = [0] * len(late_s)  # A full ring's busiest stage answers pings late too.
         is_relieved = not twin or 2 * ring.status.sequences <= twin.status.sequences
@@ -204,4 +217,11 @@ class Monitor:
                 for spec, load in zip(ring.plan.stages, ring.status.loads, strict=False)
             },
             {ring.plan.generation: ring.status.longest_slots for ring in rings},
+            {ring.plan.generation for ring in rings if ring.meter.is_crowded},
+            {
+                spec.worker: row_s
+                for ring in rings
+                if ring.plan.twin is not None
+                for spec, row_s in zip(ring.plan.stages, ring.meter.rows_s, strict=True)
+            },
         )

@@ -48,6 +48,7 @@ class Placements:
         rows = record.rows_missing_on(ring)
         ring.placements[placement.ticket], ring.unreported[placement] = placement, rows
         ring.streams[job.tenant] += 1
+        ring.is_unused = False
         _charge(placement, rows + len(job.prediction) + len(job.sampling.logit_bias))  # It must read those.
         job = replace(job, max_tokens=min(job.max_tokens, ring.slots - len(job.prompt)))
         can_wait = (purpose, lane) == ("recover", "spare")

@@ -293,13 +293,12 @@ class Placer:
         for record in left:
             record.last = record.last or ring
             self._isolation.reopen(record, now_s)
-        pair = ring.number if ring.plan.twin is None else min(ring.number, ring.plan.twin)
         # A ring that has not answered since a stream last met a failure was lost to the same one.
         present = [record for record in present if record.blamed_s < ring.answered_s]
         for record in present:
             record.blamed_s = now_s
         guilty = self._isolation.on_failure(
-            pair, ring.plan.generation, present + left, ring.answered_s, now_s
+            _pair_of(ring), ring.plan.generation, present + left, ring.answered_s, now_s
         )
         for record in left:
             self._isolation.on_close(record)
@@ -322,7 +321,10 @@ class Placer:
                 for waiting in filter(None, map(ring.placements.get, message.tickets)):
                     waiting.record.advanced_s = now_s
             case RingStatus() if message.generation == ring.plan.generation:
+                has_paused_alone = ring.is_unused and now_s - ring.answered_s > self.timing.straggle_s
                 ring.on_status(message, twin, now_s)
+                if has_paused_alone and ring.is_unused and ring.answered_s == now_s:
+                    self._isolation.clear(_pair_of(ring))
         if twin and ring.answered_s == now_s:
             effects += self._hedge(hedges(twin, ring, now_s), ring, now_s)
         return effects
@@ -551,6 +553,10 @@ class Placer:
             else:  # It waits for a larger ring as a lost stream does, and holds up nobody.
                 record.last, self.placements.lost[record] = open_rings[0], None
         return effects
+
+
+def _pair_of(ring: Ring) -> int:
+    return ring.number if ring.plan.twin is None else min(ring.number, ring.plan.twin)
 
 
 def _most_slots(rings: Iterable[Ring]) -> int:

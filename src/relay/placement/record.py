@@ -17,6 +17,7 @@ from relay.cluster.plan import Plan
 from relay.fields import offsets_within
 from relay.placement.backups import is_filled
 from relay.placement.router import Candidate, Route
+from relay.placement.speed import Speed, SpeedMeter
 from relay.placement.states import POLICIES, TRANSITIONS, Purpose, Seen, State
 from relay.placement.stragglers import Stragglers
 from relay.placement.terms import Reason
@@ -125,6 +126,11 @@ class Record:
         return len(self.job.prompt) + len(self.tokens)
 
     @property
+    def load(self) -> float:
+        """As in `Candidate`."""
+        return 1 + self.length / NEAR_SLOTS
+
+    @property
     def filled_slots(self) -> int:
         """It can go on only in a KV cache that has more."""
         return max(self.length, self.outgrown_slots)
@@ -182,11 +188,13 @@ class Ring:
         self.refused_s = -math.inf  # When its KV cache last had no room.
         self.hung_up_s = -math.inf  # When one of its stages last closed its link to us, as the killed do.
         self.planned_s = -math.inf  # When it began, if it is a new split of a ring that was serving.
+        self.is_unused = False  # No request has been on it since it last answered.
         self._own_spare = 0.0  # Its spare share, as it was before it took on any of another ring's work.
-        self.stragglers = Stragglers(plan, timing)
+        self.stragglers, self.meter = Stragglers(plan, timing), SpeedMeter(loads)
         self.answered_s = self._reported_s = self._uncopied_s = now_s
         self._has_reported = False  # On this link. Its first count of answers does not say when they came.
         self._timing = timing
+        self._candidate: Candidate | None = None
 
     def see(self, seen: Seen) -> None:
         self.state = TRANSITIONS[self.state].get(seen, self.state)
@@ -210,9 +218,11 @@ class Ring:
         has_committed, self._reported_s = self.answered_s > self._reported_s, now_s
         self._own_spare = max(status.spare, self._own_spare if self.owed_s["spare"] else 0)
         is_news, self._has_reported = self._has_reported and status.answered > before.answered, True
+        self.is_unused = (self.is_unused or is_news) and not (status.sequences or self.placements)
         if not is_news:
             return
         self.stragglers.on_answer(status.loads)
+        self.meter.on_status(status)
         if not has_committed:  # Or this is old news, and would put off noticing a stall.
             self.on_answer(now_s)
         if not (twin and twin.status.answered) or not all(is_filled(load.backup) for load in status.loads):
@@ -357,7 +367,15 @@ class Ring:
         to_leave = min(own / weight, max(own, taken))
         return (taken + to_leave) * self._row_s < 2 * self.timeout_s
 
+    @property
+    def speed(self) -> Speed:
+        return Speed(self.status.idle_trip_s, max(self.meter.rows_s))
+
     def candidate(self) -> Candidate:
         """For the router: the first stage's last word, with what we have sent it since."""
+        if not self.unreported:  # Each request looks at every ring.
+            if not (self._candidate and self._candidate.status is self.status):
+                self._candidate = Candidate(self.status, 0, self.speed)
+            return self._candidate
         status = replace(self.status, waiting_rows=self.status.waiting_rows + sum(self.unreported.values()))
-        return Candidate(status, len(self.unreported))
+        return Candidate(status, len(self.unreported), self.speed)

@@ -5,16 +5,19 @@ strictly needed is charged to the `spare` lane of the ring that it goes to. A fu
 no remedy can add to an overload, or feed on itself.
 """
 
+import math
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import islice, takewhile
+from itertools import takewhile
 from typing import NamedTuple
 
 from relay.placement.isolation import CLEARING_TOKENS
 from relay.placement.monitor import Monitor
 from relay.placement.record import Lane, Placement, Record, Ring
+from relay.placement.speed import Speed
 from relay.placement.states import POLICIES, State
 
-UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 8  # Twins are evened out once they differ by the sum of these two.
+# A twin keeps the sum of these two beyond its share. The router's leanings stay within that.
+UNEVEN_SHARE, UNEVEN_STREAMS = 0.15, 7
 
 
 def hedges(ring: Ring, twin: Ring, now_s: float) -> Iterator[Record]:
@@ -40,7 +43,7 @@ def _hedged(records: Iterable[Record], twin: Ring, now_s: float, *, is_needed: b
 
 
 def moves(monitor: Monitor, ring: Ring, now_s: float) -> Iterator[tuple[Record, Ring]]:
-    twin, count = monitor.twin_of(ring), len(ring.placements)
+    twin = monitor.twin_of(ring)
     # Without a copy of its pages, a move is a whole prefill. That is too dear for what may be a false alarm.
     is_straggling = POLICIES[ring.state].left_by == "move" and (twin or ring.stragglers.culprit is not None)
     target: Ring | None
@@ -52,13 +55,34 @@ def moves(monitor: Monitor, ring: Ring, now_s: float) -> Iterator[tuple[Record, 
             return
     else:
         return
-    if not ring.is_being_left:  # Each gateway evens out only its own streams, so that none corrects another.
-        ours = sum(len(each.record.placements) == 1 for each in ring.placements.values())
-        count = max(int(ours - len(target.placements) - UNEVEN_SHARE * ours - UNEVEN_STREAMS + 1) // 2, 0)
+    if (excess := math.inf if ring.is_being_left else _excess(ring, target, monitor.usual_speed)) < 1:
+        return
     # The newest have the most left to gain.
     newest = (each.record for each in reversed(list(ring.placements.values())) if each.record.tokens)
-    for record in _affordable(islice(_movable(newest, target, now_s), count), target):
+    for record in _affordable(_up_to(excess, _movable(newest, target, now_s)), target):
         yield record, target
+
+
+def _excess(ring: Ring, twin: Ring, usual: Speed) -> float:
+    """The load that the router would have given to the twin, so that it does not send the like back.
+
+    Each gateway evens out only its own streams, so that none corrects another.
+    """
+    ours = sum(each.record.load for each in ring.placements.values() if len(each.record.placements) == 1)
+    theirs = sum(each.record.load for each in twin.placements.values())
+    if (counted := ours - UNEVEN_SHARE * ours - UNEVEN_STREAMS) <= 0:
+        return 0
+    everyones = ring.status.sequences + twin.status.sequences
+    share = min((len(ring.placements) + len(twin.placements)) / max(everyones, 1), 1)
+    excess = ring.speed.beside(usual).excess(counted / share, twin.speed.beside(usual), theirs / share)
+    return min(share * excess, counted)
+
+
+def _up_to(load: float, records: Iterable[Record]) -> Iterator[Record]:
+    for record in records:
+        if record.load <= load:
+            load -= record.load
+            yield record
 
 
 def has_room_elsewhere(monitor: Monitor, placement: Placement) -> bool:

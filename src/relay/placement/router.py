@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from relay.backend.interface import PAGE_SLOTS
 from relay.placement.affinity import ranked
+from relay.placement.speed import Speed
 from relay.ring.messages import Job, RingStatus
 from relay.ring.scheduling.kv_budget import LEAN_SLOTS
 from relay.speculation.row_weight import NEAR_SLOTS, row_weight
@@ -19,8 +20,6 @@ from relay.speculation.row_weight import NEAR_SLOTS, row_weight
 # A prefill counts for more than its own time: it slows every stream on its ring, and may get only a fifth.
 PREFILL_WEIGHT = 5
 USUAL_ANSWER_TOKENS = 256
-ROWS_A_TOKEN = 4  # What each other stream puts before a token, drafts included.
-CLEARLY_SLOWER = 1.3  # Measured speeds are rough, so only what passes this ratio counts.
 # Load comes and goes, and a cache stays. So a ring that has the whole prompt is forgiven this much slowness.
 LOYALTY = 0.1
 # On a ring that is far down a conversation's order, since each later turn would have to look for it there.
@@ -31,44 +30,22 @@ SLACK_STREAMS = (
 FULL_WAIT_S = 1.0  # For pages, besides the time until an answer ends.
 
 
-class Candidate(NamedTuple):
-    status: RingStatus
-    unreported: int  # Requests that this gateway has placed there since `status`.
+class Candidate:
+    __slots__ = ("far_share", "load", "row_s", "speed", "status", "unreported")
 
-    @property
-    def load(self) -> float:
-        """In streams. `NEAR_SLOTS` of context cost a ring about as much as one more."""
-        return self.status.sequences + self.unreported + self.status.reserved_pages * PAGE_SLOTS / NEAR_SLOTS
-
-    @property
-    def row_s(self) -> float:
-        return max((load.cost.row_s for load in self.status.loads), default=0.0)
-
-    @property
-    def far_share(self) -> float:
-        """See `row_weight`. It is zero until the ring has had a long text."""
-        far_slot_s = max((load.cost.far_slot_s for load in self.status.loads), default=0.0)
-        return far_slot_s / self.row_s if self.row_s else 0
+    def __init__(self, status: RingStatus, unreported: int, speed: Speed) -> None:
+        """`unreported` are the requests that this gateway has placed there since `status`."""
+        self.status, self.unreported, self.speed = status, unreported, speed
+        # In streams. `NEAR_SLOTS` of context cost a ring about as much as one more.
+        self.load = status.sequences + unreported + status.reserved_pages * PAGE_SLOTS / NEAR_SLOTS
+        self.row_s = max([load.cost.row_s for load in status.loads], default=0.0)  # By the latest fit.
+        far_slot_s = max([load.cost.far_slot_s for load in status.loads], default=0.0)
+        # See `row_weight`. It is zero until the ring has had a long text.
+        self.far_share = far_slot_s / self.row_s if self.row_s else 0
 
     def has_room(self, tokens: int) -> bool:
         pages = (self.unreported + 1) * ((tokens + LEAN_SLOTS) // PAGE_SLOTS + 1)
         return self.status.reserved_pages + pages <= self.status.capacity_pages
-
-
-class _Speed(NamedTuple):
-    trip_s: float
-    row_s: float
-
-    @classmethod
-    def of(cls, ring: Candidate) -> "_Speed":
-        return cls(ring.status.idle_trip_s, ring.row_s)
-
-    def beside(self, usual: "_Speed") -> "_Speed":
-        """Without the differences that may be noise."""
-        pairs = zip(self, usual, strict=True)
-        return _Speed(
-            *(min(max(theirs, own / CLEARLY_SLOWER), own * CLEARLY_SLOWER) for own, theirs in pairs)
-        )
 
 
 class Costs(NamedTuple):
@@ -107,19 +84,16 @@ class Route:
     def costs(self, rings: Sequence[Candidate]) -> dict[int, Costs]:
         """In the conversation's order, which settles ties."""
         by_number = {ring.status.ring: ring for ring in rings}
-        speeds = {number: _Speed.of(ring) for number, ring in by_number.items()}
-        usual = _Speed(*(sorted(each)[len(each) // 2] for each in zip(*speeds.values(), strict=True)))
+        usual = Speed.usual(ring.speed for ring in rings)
         # It is the model's, and not a ring's. Like rings measure it five times apart, or not at all.
         far_share = median([ring.far_share for ring in rings if ring.far_share] or [0.0])
         return {
-            number: self._costs_on(
-                by_number[number], speeds[number].beside(usual), far_share, is_first=rank == 0
-            )
+            number: self._costs_on(by_number[number], usual, far_share, is_first=rank == 0)
             for rank, number in enumerate(ranked(self.job, by_number))
         }
 
-    def _costs_on(self, ring: Candidate, speed: _Speed, far_share: float, *, is_first: bool) -> Costs:
-        status, length = ring.status, len(self.job.prompt)
+    def _costs_on(self, ring: Candidate, usual: Speed, far_share: float, *, is_first: bool) -> Costs:
+        status, speed, length = ring.status, ring.speed.beside(usual), len(self.job.prompt)
         held = self.held_tokens.get(status.ring, 0)
         work_s = (length - held + PAGE_SLOTS) * speed.row_s * row_weight((held + length) // 2, far_share)
         # Prompts share a ring fairly, so none holds this one up for longer than it takes itself.
@@ -131,7 +105,7 @@ class Route:
             leaning -= LOYALTY * held / length
         else:
             leaning, weight = 1 + FAR_SURCHARGE, FAR_PREFILL_WEIGHT
-        token_s = speed.trip_s + load * ROWS_A_TOKEN * speed.row_s
+        token_s = speed.token_s(load)
         answer_s = leaning * min(self.job.max_tokens, USUAL_ANSWER_TOKENS) * token_s
         pages_s = 0 if ring.has_room(length) else FULL_WAIT_S + USUAL_ANSWER_TOKENS * token_s
         return Costs(weight * work_s, queue_s, answer_s, pages_s)

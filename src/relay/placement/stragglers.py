@@ -9,7 +9,6 @@ slow path, which its neighbours report.
 
 from collections import defaultdict, deque
 from collections.abc import Sequence
-from operator import itemgetter
 
 from relay.cluster.plan import Plan
 from relay.placement.pings import LEAST_DETOUR_S
@@ -17,6 +16,7 @@ from relay.placement.timing import HEARTBEAT_S, Timing
 from relay.ring.messages import Load, RingStatus
 
 SLOW_RATIO = 3  # A stage that shares its cores equally with another program is half as fast, and stays.
+_USELESS_RATIO = 10
 TYPICAL_STEP_ROWS = 128
 # A detour counts from this share of the rest of a trip. With a twin, moving the streams costs little.
 _DETOUR_SHARE, _DETOUR_SHARE_WITH_TWIN = 1.0, 0.5
@@ -39,6 +39,8 @@ class Stragglers:
         self._lateness_s: deque[Sequence[float]] = deque(maxlen=round(timing.distrust_s / HEARTBEAT_S))
         self._slow_s = 0.0  # Rises while some stage is slow, and falls while none is.
         self._well_s = 0.0
+        # Its twin needs its help, and there is no spare. Slow stages then only earn it fewer streams.
+        self.is_needed = False
         self._proof_s: defaultdict[int, float] = defaultdict(float)  # By stage: its time of being slow.
 
     @property
@@ -82,14 +84,14 @@ class Stragglers:
         margin_s = max(_NOISE_S, *(cost.of(TYPICAL_STEP_ROWS) for cost in self._costs))
         if worst_s <= margin_s:
             return None
-        others_s = (max(map(itemgetter(at), self._lateness_s)) for at in range(len(late_s)) if at != stage)
-        return stage if worst_s > SLOW_RATIO * max(others_s, default=0) + margin_s else None
+        others_s = (s for each in reversed(self._lateness_s) for at, s in enumerate(each) if at != stage)
+        return stage if all(worst_s > SLOW_RATIO * each_s + margin_s for each_s in others_s) else None
 
     def _is_slow(self, stage: int, twin: "Stragglers | None") -> bool:
         """Only a twin can say what sampling should take."""
         usual = twin._slowness(stage, with_sampling=True) if twin else None
         own = self._slowness(stage, with_sampling=usual is not None)
-        return (own or 0) > SLOW_RATIO * max(usual or 0, 1)
+        return (own or 0) > (_USELESS_RATIO if self.is_needed else SLOW_RATIO) * max(usual or 0, 1)
 
     def _slowness(self, stage: int, *, with_sampling: bool) -> float | None:
         """Its recent computing time, over what its slowest witness would have taken. None if it has none.

@@ -11,7 +11,11 @@ from relay.ring.scheduling.kv_budget import TURN_S
 from relay.ring.scheduling.page_waiters import DRAIN_S, OVERDUE_S
 
 HEARTBEAT_S = 0.1
+LONGEST_BEAT_S = 2.5 * HEARTBEAT_S  # Any more between two of ours is our own lateness.
 LONGEST_HICCUP_S = 0.5
+# In a pool with more, messages are what fills a coordinator. So streams alone do not quicken its pings, and
+# first stages gather their later tokens. See journal/fifty-thousand-streams.md.
+FEW_WORKERS = 64
 LEAST_QUEUE_S = 2.0  # Even an idle ring takes a moment to say that it has begun a request.
 
 
@@ -112,18 +116,29 @@ class Timing:
 
 
 class AwakeClock:
-    """Time without our own pauses, in which the answers that we awaited were only waiting to be read."""
+    """Time without our own pauses, in which the answers that we awaited were only waiting to be read.
+
+    A loop that is busy for long with one pass reads nothing either, so the clock stops until the next `beat`.
+    """
 
     def __init__(self) -> None:
         self._read_s = self._paused_s = self._hiccups_s = 0.0
+        self._stops_s = math.inf
+
+    def beat(self, now_s: float) -> float:
+        """Call at every heartbeat, in place of `at`."""
+        self._stops_s = (awake_s := self.at(now_s)) + LONGEST_BEAT_S
+        return awake_s
 
     def at(self, now_s: float) -> float:
-        """Call at least at every heartbeat."""
         if now_s - self._read_s > 1.2 * HEARTBEAT_S:
             self._paused_s += (pause_s := now_s - self._read_s - HEARTBEAT_S / 2)
             self._hiccups_s += pause_s if pause_s < LONGEST_HICCUP_S else 0
         self._read_s = now_s
-        return now_s - self._paused_s
+        if (overrun_s := now_s - self._paused_s - self._stops_s) <= 0:
+            return now_s - self._paused_s
+        self._paused_s, self._hiccups_s = self._paused_s + overrun_s, self._hiccups_s + overrun_s
+        return self._stops_s
 
     def take_hiccups_s(self) -> float:
         """What it has left out since the last call, in pauses such as any busy machine has."""
@@ -142,6 +157,6 @@ class HeartbeatTimer:
         self.seconds, self._counted_s = 0, now_s
 
     def tick(self, now_s: float) -> float:
-        self.seconds += min(max(now_s - self._counted_s, 0), 2.5 * HEARTBEAT_S)
+        self.seconds += min(max(now_s - self._counted_s, 0), LONGEST_BEAT_S)
         self._counted_s = now_s
         return self.seconds

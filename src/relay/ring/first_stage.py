@@ -106,7 +106,7 @@ class FirstStage:
         return [*self._scheduler.on_verdicts(message, now_s)]
 
     def step(self, now_s: float) -> Step | None:
-        self._scheduler.retry_s = math.inf
+        self._scheduler.retry_s, self._runner.ahead_s = math.inf, 0
         step = self._lanes.step(self._step_ordinary, self._step_long, now_s)
         self._retry_s = self._scheduler.retry_s
         return step
@@ -149,9 +149,13 @@ class FirstStage:
         if not self._running:
             return []
         (plan, result), self._running = self._running, None
-        self._load_meter.observe_step(result.ran, began_s, began_s, now_s, 0 if plan.is_scored else None)
+        layers_from_s = began_s + self._runner.ahead_s
+        self._load_meter.observe_step(
+            result.ran, began_s, layers_from_s, now_s, 0 if plan.is_scored else None
+        )
         states = self._cache.layers.encode_rows(result.ran.outputs)
-        return [self._send(plan.windows, states, None if plan.is_long else began_s, now_s)]
+        batch = self._send(plan.windows, states, None if plan.is_long else began_s, now_s)
+        return [batch, *self._scheduler.take_begun()]
 
     def on_scored(self, scoring: Scoring) -> None:
         """If this is the last stage too, it scores after `finish`."""

@@ -35,6 +35,7 @@ class ModelRunner:
         """`on_pass` is told the rows and seconds of each pass of the drafter."""
         self._cache, self._drafter, self._stopwatch, self._on_pass = cache, drafter, stopwatch, on_pass
         self.drafted_ahead = 0  # Rows, for the speculation budget and the testbed's modelled cost.
+        self.ahead_s = 0.0  # What those took, which is no part of the layers' cost.
 
     def execute(self, plan: StepPlan) -> StepResult:
         """Run the layers."""
@@ -83,10 +84,11 @@ class ModelRunner:
 
     def draft_ahead(self, queries: Queries, paths: list[Path], reading_budget: float) -> Candidates:
         """Answer queries about rows that the layers have yet to run. See `Drafter.levels_ahead`."""
-        none = np.empty(0, np.int32)
+        none, began_s = np.empty(0, np.int32), self._stopwatch()
         hints = queries.hints._replace(get_paths=paths.copy, reading_budget=reading_budget)
         found = self._pass(Rows(none, none, none), none, np.empty(0, np.float32), hints, queries.draws)
         self.drafted_ahead += len(paths) + found.extra_rows
+        self.ahead_s += self._stopwatch() - began_s
         return found
 
     def _pass(self, rows: Rows, tokens: Ints, states: Floats, hints: Hints, draws: list[Draw]) -> Candidates:

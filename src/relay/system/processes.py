@@ -35,7 +35,7 @@ Process = subprocess.Popen[bytes]
 
 
 def return_freed_memory() -> None:
-    """Call once a start-up is over. glibc would keep what it freed, which is hundreds of megabytes."""
+    """glibc would keep what has been freed, which after a start-up is hundreds of megabytes."""
     if trim := getattr(ctypes.CDLL(None), "malloc_trim", None):
         trim(0)
 

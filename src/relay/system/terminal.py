@@ -20,7 +20,7 @@ from rich.text import Text
 
 from relay.system.logs import impatient
 
-STANDARD_OUTPUT = 1
+STANDARD_OUTPUT, STANDARD_ERROR = 1, 2
 TICK_S = 0.1
 REMINDER_S = 1.5
 LONG_REMINDER_S = 30.0
@@ -43,8 +43,8 @@ class _Wait(NamedTuple):
 class Terminal:
     """Any thread may call any method."""
 
-    def __init__(self) -> None:
-        self.console = Console(file=impatient(STANDARD_OUTPUT), highlight=False)
+    def __init__(self, descriptor: int = STANDARD_OUTPUT) -> None:
+        self.console = Console(file=impatient(descriptor), highlight=False)
         self._began_s = self._said_s = time.monotonic()
         self._wait: _Wait | None = None
         self._live = Live(console=self.console, auto_refresh=False, transient=True)

@@ -4,7 +4,8 @@ Frames on one connection arrive whole, and in order but for their priority. Thos
 are lost, and nothing here sends them again. No callback ever runs for a peer whose certificate was refused.
 
 If the dialer's first frame is an `Offer`, the connection is a `Link`: its frames go in datagrams wherever
-those get through. Otherwise they simply follow each other on the stream, and priorities mean nothing.
+those get through, and it can be moved to another path. Otherwise they simply follow each other on the
+stream, and priorities mean nothing.
 
 A peer with no part in our work is *paced*: its stream waits, and its datagrams are dropped, while it has had
 its share of the loop's time. So it cannot hold up our heartbeats.
@@ -12,6 +13,7 @@ its share of the loop's time. So it cannot hold up our heartbeats.
 
 import asyncio
 import socket
+import time
 from abc import ABC, abstractmethod
 from collections import defaultdict, deque
 from collections.abc import Callable, Mapping
@@ -66,12 +68,14 @@ class Connection(asyncio.Protocol):
         on_close: OnChange,
         route: UdpPath | None,
         allowances: Mapping[str, Allowance],
+        *,
+        is_movable: bool = False,
     ) -> None:
-        """`allowances` are by name, and outlast connections."""
+        """`allowances` are by name, and outlast connections. A movable one is a link, route or none."""
         self._credentials, self._route, self._allowances = credentials, route, allowances
         self._unread = b""  # It waits for the peer's allowance.
         self._shell: LinkShell | None = None
-        self._may_be_offered = not (route and route.peer)
+        self._may_be_offered = not (is_movable or (route and route.peer))
         self._on_open = on_open
         self._on_frame = on_frame
         self._on_close = on_close
@@ -103,6 +107,21 @@ class Connection(asyncio.Protocol):
     def forwarder(self) -> str | None:
         """The node through which it sends just now, if it does through any."""
         return self._shell.other_ways.forwarder if self._shell and self._shell.other_ways else None
+
+    @property
+    def is_reversed(self) -> bool:
+        """Whether it sends by a connection that the peer made, since the peer's port does not answer."""
+        return bool(self._shell and self._shell.other_ways and self._shell.other_ways.is_reversed)
+
+    def is_behind_by(self, seconds: float) -> bool:
+        """Whether its path is so thin that frames have waited that long, and the last will as long again."""
+        link = self._shell.link if self._shell else None
+        return bool(link and link.oldest_s < time.monotonic() - seconds and link.clearing_s > seconds)
+
+    @property
+    def is_tcp_alone(self) -> bool:
+        """Of one that we have dialled. One that a call opened goes by whatever its trunks do."""
+        return self._route is None and self._transport.get_extra_info("socket") is not None
 
     @property
     def has_used_datagrams(self) -> bool:
@@ -369,7 +388,7 @@ class Callbacks(TypedDict):
 class Redialer(ABC):
     """Keeps one connection open, from now until `close`."""
 
-    wants_datagrams = False
+    wants_datagrams = is_movable = False
 
     def __init__(self, on_open: OnChange, on_frame: OnFrame, on_close: OnChange) -> None:
         self._on_open = on_open
@@ -458,17 +477,18 @@ class Dialer(Redialer):
         proxy: str | None,
         *,
         datagrams: bool = True,
+        is_movable: bool = False,
         **callbacks: Unpack[Callbacks],
     ) -> None:
-        self.address, self._proxy, self.wants_datagrams = address, proxy, datagrams
+        self.address, self._proxy = address, proxy
+        self.wants_datagrams, self.is_movable = datagrams, is_movable
         self._credentials, self._allowances = credentials, allowances()
         self.is_shaking_hands = False  # Something has answered at the address.
         super().__init__(**callbacks)
 
     def connection(self, route: UdpPath | None) -> Connection:
-        return Connection(
-            self._credentials, self._opened, self._on_frame, self._ended, route, self._allowances
-        )
+        callbacks = self._opened, self._on_frame, self._ended
+        return Connection(self._credentials, *callbacks, route, self._allowances, is_movable=self.is_movable)
 
     async def _connect(self) -> None:
         def on_answered(route: UdpPath | None) -> Connection:

@@ -54,6 +54,9 @@ class OtherWays(Protocol):
     def forwarder(self) -> str | None: ...
 
     @property
+    def is_reversed(self) -> bool: ...
+
+    @property
     def stats(self) -> LinkStats: ...
 
     @property

@@ -34,7 +34,9 @@ def split_address(address: str) -> tuple[str, int]:
 
 def listen_on(host: str, port: int) -> socket.socket:
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    return socket.create_server((host, port), family=family, backlog=socket.SOMAXCONN)
+    return socket.create_server(
+        (host, port), family=family, backlog=socket.SOMAXCONN, dualstack_ipv6=host == "::"
+    )
 
 
 def tune(sock: socket.socket) -> None:
@@ -79,12 +81,11 @@ def is_loopback(host: str) -> bool:
 
 def is_own(host: str) -> bool:
     """Whether it is one of this machine's names or addresses, which are all that can be bound."""
-    try:
-        with socket.socket(socket.AF_INET6 if ":" in host else socket.AF_INET) as sock:
+    for family in (socket.AF_INET, socket.AF_INET6):
+        with suppress(OSError, ValueError), socket.socket(family) as sock:
             sock.bind((host, 0))
-    except (OSError, ValueError):
-        return False
-    return bool(host)
+            return bool(host)
+    return False
 
 
 async def connect(address: str, proxy: str | None) -> Dialed:

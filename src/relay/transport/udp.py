@@ -30,7 +30,7 @@ _SLOTS, _SLOT_BYTES, _ADDRESS_BYTES, _CONTROL_BYTES = 64, 1 << 16, 28, 32
 _MAX_READS = 4  # Then the loop's other work gets a turn.
 
 _UDP_SEGMENT, _UDP_GRO = 103, 104
-_MTU_DISCOVER = {socket.AF_INET: (socket.IPPROTO_IP, 10), socket.AF_INET6: (socket.IPPROTO_IPV6, 23)}
+_MTU_DISCOVER = (socket.IPPROTO_IP, 10), (socket.IPPROTO_IPV6, 23)
 _NEVER_FRAGMENT = 3  # IP_PMTUDISC_PROBE, which also ignores what ICMP has claimed.
 _SEGMENT_CONTROL = struct.Struct("NiiH")  # A `cmsghdr`, and the size of each packet of a message.
 _MERGED_CONTROL = struct.Struct("Niii")
@@ -126,12 +126,12 @@ class UdpSocket:
 
     def _configure(self, family: int) -> None:
         if family == socket.AF_INET6:
-            self._socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
+            self._socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 0)  # As `tcp.listen_on` does.
         for level, option, value in (
             (socket.SOL_SOCKET, socket.SO_RCVBUF, _BUFFER_BYTES),
             (socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES),
             (socket.IPPROTO_UDP, _UDP_GRO, 1),
-            (*_MTU_DISCOVER[socket.AddressFamily(family)], _NEVER_FRAGMENT),
+            *((*option, _NEVER_FRAGMENT) for option in _MTU_DISCOVER),
         ):
             with suppress(OSError):
                 self._socket.setsockopt(level, option, value)

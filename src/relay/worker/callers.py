@@ -19,6 +19,8 @@ from relay.transport.connection import MAX_UNTRUSTED_BYTES, Connection
 # A packet for each gateway at each step would cost a first stage more than its rows do. So it turns from one
 # gateway to another at most this often in a heartbeat, and then whatever can wait leaves with the next.
 MAX_TURNS = 64
+# Where coordinators have many rings each, it is they that cannot afford a packet for each step.
+MAX_TURNS_AMONG_MANY = 2
 
 
 @dataclass(slots=True)
@@ -55,7 +57,7 @@ class Callers:
         self._numbers = itertools.count()
         self._by_connection: dict[Connection, Caller] = {}
         self._by_number: dict[int, Caller] = {}
-        self._turns, self._latest = 0, -1
+        self._turns, self._latest, self.max_turns = 0, -1, MAX_TURNS
         self._gateways_heard_s: dict[str, float] = {}  # By name. One that hangs up is forgotten.
 
     @property
@@ -114,7 +116,7 @@ class Callers:
     def send(self, number: int, message: wire.Message, *, can_wait: bool = False) -> None:
         if caller := self._by_number.get(number):
             self._turns, self._latest = self._turns + (number != self._latest), number
-            caller.send(wire.encode(message), hold=can_wait and self._turns > MAX_TURNS)
+            caller.send(wire.encode(message), hold=can_wait and self._turns > self.max_turns)
 
     def peer_of(self, number: int) -> Peer | None:
         return caller.hello.peer if (caller := self._by_number.get(number)) else None
@@ -123,7 +125,7 @@ class Callers:
         frame = wire.encode(message)
         for caller in self._by_number.values():
             if caller.hello.role == "gateway":
-                caller.send(frame, hold=self._turns > MAX_TURNS)
+                caller.send(frame, hold=self._turns > self.max_turns)
 
     def reject(self, number: int, reason: str) -> None:
         if caller := self._by_number.get(number):

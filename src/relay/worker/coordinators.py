@@ -19,6 +19,7 @@ from relay.cluster.plan import Member, Peer, Plan, View
 from relay.control import wire
 from relay.control.fingerprint import differences
 from relay.control.host import Host
+from relay.control.namesakes import about_namesakes
 from relay.errors import UserError
 from relay.placement.timing import Timing
 from relay.ring.messages import ProtocolError
@@ -71,6 +72,7 @@ class Coordinators:
         self._names: dict[str, str] = {}  # Of those that have answered, by address.
         self._tried_s: dict[str, float] = {}  # When each address was last given up.
         self._born_s, self._version_seen = host.now_s(), 0
+        self._namesakes: tuple[Peer, ...] = ()  # As the operator was last told.
         self._record = wire.Record(member, cell.pool, serial=0)
         self.has_joined, self._refusal = asyncio.Event(), list[str]()
 
@@ -168,6 +170,9 @@ class Coordinators:
         for peer in message.went:
             channel.workers.pop(peer.name, None)
         channel.workers |= {peer.name: peer for peer in message.came}
+        if self.member.peer in message.namesakes and message.namesakes != self._namesakes:
+            self._namesakes = message.namesakes
+            log.warning("namesakes", notice=about_namesakes(self.member.peer.name, message.namesakes))
         if self.member.peer in message.to_drain and not self.member.draining:
             log.info("asked to drain")
             self.publish(draining=True, can_stay=True)
@@ -197,7 +202,7 @@ class Coordinators:
 
     def _look(self, now_s: float) -> None:
         self._keep_dialling(now_s)
-        for address in self._dialers.keys() & self._channels.keys():
+        for address in [each for each in self._dialers if each in self._channels]:
             if not (channel := self._channels[address]).is_told or now_s - channel.sent_s >= REPEAT_S:
                 self._send(channel)  # It may have yet to open our pool.
         if any(each.is_told for each in self._channels.values()) and not self._refusal:

@@ -15,12 +15,13 @@ from relay.control.host import Host
 from relay.control.links import Links
 from relay.control.plan_checks import flaw
 from relay.model.config import Config
+from relay.placement.timing import FEW_WORKERS
 from relay.ring.interface import Announce, Effect, Forward, Respond
 from relay.ring.messages import Batch, Cancel, Commits, Load, Lookup, ProtocolError, Submit, Verdicts
 from relay.store.copies import Backup, Pages
 from relay.store.files import DiskAnswer, DiskRequest, Read, Update
 from relay.worker.assignment import Assignment, Assignments, Shard
-from relay.worker.callers import Callers
+from relay.worker.callers import MAX_TURNS, MAX_TURNS_AMONG_MANY, Callers
 from relay.worker.coordinators import Coordinators
 from relay.worker.departure import Outlook
 from relay.worker.engine import Engine
@@ -83,6 +84,7 @@ class Dispatcher:
 
     def on_workers(self, workers: Sequence[Peer]) -> None:
         self._assignments.workers = workers
+        self.callers.max_turns = MAX_TURNS if len(workers) <= FEW_WORKERS else MAX_TURNS_AMONG_MANY
         self._host.know(workers, self._assignments.plans)
         self._keep_links()
 

@@ -40,7 +40,7 @@ class DrafterWatch:
         except OSError:
             return None
         except CheckpointError as error:
-            log.warning("passing over the drafter", reason=str(error))
+            log.warning("passing over the drafter", notice=f"Passing over the drafter: {error}")
             return None
         self.file = file or self.file
         return file

@@ -11,6 +11,7 @@ from concurrent.futures import Future
 
 import structlog
 
+from relay.cluster.joining.replica import UnwantedError
 from relay.control.wire import ToStage
 from relay.errors import UserError
 from relay.ring.interface import Effect, GatewayId, Respond
@@ -54,6 +55,8 @@ class Engine:
         self._numbers = itertools.count()
         self._began_s = self._now_s()  # Of what the runner did after the inbox was last read.
         self._latest_start: Callable[[], None] | None = None
+        self._wanted: Shard | None = None
+        self._loading: Shard | None = None
         self.task: Activity | None = None
         self.failed_layer: int | None = None  # As in `Member`.
 
@@ -63,26 +66,35 @@ class Engine:
         threading.Thread(target=self._work, name="engine", daemon=True).start()
         await self._crashed
 
+    def is_load_unwanted(self) -> bool:
+        """Whether other layers have been assigned since it began. Any thread may ask."""
+        loading, wanted = self._loading, self._wanted
+        return bool(loading and wanted and not loading.serves(wanted))
+
     def assign(self, assignment: Assignment | None, shard: Shard | None) -> None:
         def start_stage() -> None:
-            self.task = Activity(next(self._numbers), is_loading=True)
+            self.task, self._loading = Activity(next(self._numbers), is_loading=True), shard
             try:
                 self._runner.prepare(shard)
                 if shard and shard.layers.start == self.failed_layer:
                     self.failed_layer = None
+            except UnwantedError:
+                return
             except UserError as error:
                 if assignment:
                     raise
                 self.failed_layer = shard.layers.start if shard else None
                 log.error("cannot preload", reason=str(error))  # It may yet take a stage that it has.
                 self._loop.call_soon_threadsafe(self._loop.call_later, PRELOAD_AGAIN_S, try_again)
+            finally:
+                self._loading = None
             self._runner.assign(assignment, self._now_s())
 
         def try_again() -> None:
             if self._latest_start is start_stage:
                 self._inbox.put(start_stage)
 
-        self._latest_start = start_stage
+        self._latest_start, self._wanted = start_stage, shard
         self._inbox.put(start_stage)
 
     async def change_drafter(self, file: DrafterFile) -> None:

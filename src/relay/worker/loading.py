@@ -89,7 +89,7 @@ def load(
     )
     own = _untrained_or_distilled(loaded, file, passed_over) if for_drafter else None
     for why in passed_over:
-        log.warning(why)
+        _tell(why)
     return Loaded(loaded, drafter or own, plain_value_for(loaded))
 
 
@@ -110,8 +110,12 @@ def newly_distilled(loaded: Loaded, file: DrafterFile) -> DistilledDrafter | Non
     """
     layers, drafter = loaded.layers, loaded.drafter
     if isinstance(layers, LayerRange) and isinstance(drafter, DistilledDrafter | RetrievalDrafter):
-        return _distilled(file, layers, log.warning)
+        return _distilled(file, layers, _tell)
     return None
+
+
+def _tell(why: str) -> None:
+    log.warning(why, notice=why[0].upper() + why[1:])
 
 
 def _distilled(file: DrafterFile, layers: LayerRange, tell: Tell) -> DistilledDrafter | None:

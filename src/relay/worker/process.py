@@ -22,7 +22,7 @@ from relay import backend
 from relay.backend import weight_cache
 from relay.backend.cores import cores
 from relay.backend.layers import set_threads
-from relay.cluster.joining.replica import open_replica
+from relay.cluster.joining.replica import fetcher_of, open_replica
 from relay.cluster.plan import Forwarded, Member, Peer, View
 from relay.control.fingerprint import worker_fingerprint
 from relay.control.host import Host, RealHost
@@ -39,6 +39,7 @@ from relay.ring.messages import Cost
 from relay.ring.meters.timer import Stopwatch, timeless
 from relay.speculation.config import SpeculationConfig
 from relay.system.logs import pulse, report
+from relay.transport.connection import Connection
 from relay.transport.tls import LOOK_EVERY_S, Credentials
 from relay.worker.assignment import Assignment, Assignments, Footprints, Shard
 from relay.worker.coordinators import Cell, Coordinators
@@ -50,6 +51,8 @@ from relay.worker.loading import Loaded, load, rate_one_layer, time_one_layer
 from relay.worker.memory import Budget
 from relay.worker.modelled_cost import ModelledCost
 from relay.worker.page_files import start_disk
+from relay.worker.piece_exchange import MARK, PieceExchange
+from relay.worker.polling import poll_while
 from relay.worker.prefetch import Prefetcher, fetch_layer
 from relay.worker.stage_runner import StageRunner
 from relay.worker.survey import survey
@@ -82,6 +85,7 @@ class WorkerSettings:
     kv_cache: Path  # The folder for stored pages.
     node_config: Path
     pool: str
+    polls: bool = False
 
 
 def stopwatch_for(floor: ModelledCost) -> Stopwatch:
@@ -96,9 +100,9 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     asyncio.get_running_loop().set_exception_handler(report)
     pulse(LOADING_LIMIT_S)
     set_threads(settings.threads)
-    checkpoint = (
-        open_replica(settings.replica, credentials) if settings.replica else open_checkpoint(settings.model)
-    ).quantized(serving.quantize, serving.kv_cache_dtype)
+    worker: Worker | None = None
+    checkpoint, pieces = _open(host, settings, lambda: bool(worker and worker.engine.is_load_unwanted()))
+    checkpoint = checkpoint.quantized(serving.quantize, serving.kv_cache_dtype)
     watch = DrafterWatch(checkpoint, serving.drafter)
     warm()
     timed, least = time_one_layer(checkpoint), settings.floor.layer
@@ -132,20 +136,40 @@ async def serve(host: RealHost, settings: WorkerSettings) -> None:
     start_own_disk = partial(start_disk, settings.kv_cache)
     cell = cell_of(settings.pool, node_config)
     worker = Worker(host, member, cell, checkpoint.config, footprints, runner, timing, start_own_disk)
-    worker.prefetcher = Prefetcher(partial(fetch_layer, checkpoint))
+    worker.prefetcher, worker.pieces = Prefetcher(partial(fetch_layer, checkpoint)), pieces
     timing.adopt(node_config().settings)
     following = partial(_follow, node_config, timing, worker.membership)
     pulsing = partial(_keep_pulsing, worker.engine, timing)
     reporting = partial(_report_clock, credentials, worker.membership)
     watching = partial(watch.run, worker.engine.change_drafter)
     measuring = partial(_watch_disk, settings.kv_cache.parent, worker.membership)
-    try:
-        await worker.run(
-            watching, credentials.keep_fresh, pulsing, _keep_weights, following, reporting, measuring
+    chores: list[Chore] = [
+        watching,
+        credentials.keep_fresh,
+        pulsing,
+        _keep_weights,
+        following,
+        reporting,
+        measuring,
+    ]
+    if settings.polls and hasattr(os, "SCHED_IDLE"):
+        chores.append(
+            partial(poll_while, lambda: bool((loaded := runner.loaded) and loaded.layers.used_pages))
         )
+    try:
+        await worker.run(*chores)
     except* UnfitError as unfit:
         log.error(str(unfit.exceptions[0]))
         os._exit(1)  # An orderly exit might wait for the very thread that has hung.
+
+
+def _open(
+    host: RealHost, settings: WorkerSettings, is_unwanted: Callable[[], bool]
+) -> tuple[Checkpoint, PieceExchange | None]:
+    if not settings.replica:
+        return open_checkpoint(settings.model), None
+    pieces = PieceExchange(host, settings.name, fetcher_of(settings.replica, host.credentials).pass_on)
+    return open_replica(settings.replica, host.credentials, pieces.fetch, is_unwanted), pieces
 
 
 def cell_of(pool: str, node_config: Callable[[], NodeConfig]) -> Cell:
@@ -239,6 +263,7 @@ class Worker:
         self._shard: Shard | None = None  # What it should hold.
         self._assignments = Assignments(me, footprints, timing)
         self.prefetcher: Prefetcher | None = None  # Without one, it has every layer.
+        self.pieces: PieceExchange | None = None
         self.membership = Coordinators(
             host, replace(me, loading=True), cell, timing, self._on_view, self._on_workers
         )
@@ -257,8 +282,7 @@ class Worker:
 
     async def run(self, *more_chores: Chore) -> None:
         """Returns after SIGTERM, once it has drained. Raises UserError, or UnfitError in a group."""
-        callers = self._dispatcher.callers
-        server = await self._host.listen(callers.on_frame, callers.on_close)
+        server = await self._host.listen(self._on_frame, self._dispatcher.callers.on_close)
         await self.membership.join()
         stopping, me = self._told_to_stop(), self.membership.member.peer
         log.info("joined", site=me.site, address=me.address)
@@ -274,12 +298,20 @@ class Worker:
         await self.membership.leave()
         server.close()
 
+    def _on_frame(self, connection: Connection, frame: bytes) -> None:
+        if self.pieces and frame.startswith(MARK):
+            self.pieces.on_request(connection, frame)
+        else:
+            self._dispatcher.callers.on_frame(connection, frame)
+
     def _on_view(self, view: View) -> None:
         self._dispatcher.on_view(view)
 
     def _on_workers(self, workers: list[Peer]) -> None:
         self._dispatcher.on_workers(workers)
         self._survey_is_outdated.set()
+        if self.pieces:
+            self.pieces.workers = workers
 
     def _told_to_stop(self) -> asyncio.Event:
         loop, told = asyncio.get_running_loop(), asyncio.Event()

@@ -72,12 +72,11 @@ async def coordinator_on(cluster: Machines, gateway: Machine) -> psutil.Process:
 
 
 @contextlib.asynccontextmanager
-async def starving(process: psutil.Process):
-    """It runs for 50 ms in each second."""
+async def starving(process: psutil.Process, stopped_s: float = 0.95, running_s: float = 0.05):
 
     async def starve() -> None:
         while True:
-            for number, seconds in (signal.SIGSTOP, 0.95), (signal.SIGCONT, 0.05):
+            for number, seconds in (signal.SIGSTOP, stopped_s), (signal.SIGCONT, running_s):
                 process.send_signal(number)
                 await asyncio.sleep(seconds)
 

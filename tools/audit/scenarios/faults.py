@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -10,7 +12,7 @@ import psutil
 
 from clusters import RELAY, Up, command, coordinator_of, eventually, living, must
 from replies import readings
-from run import TOY, Run
+from run import TOY, Run, Skipped
 from workload import excerpt, plain
 
 CLIENTS = 40
@@ -162,6 +164,22 @@ async def gateways(run: Run) -> None:
 
             run.saw("P7", "the member that lost its disk votes again", await eventually(is_mended, 30))
             await up.fault("resume", members[1], stage["name"])
+
+
+async def slow_syncs(run: Run) -> None:
+    """Stages are lost while any sync by a member of etcd takes 0.4 s, as on a disk that others keep busy."""
+    if not shutil.which("strace"):
+        raise Skipped("strace is not installed")
+    words = "strace", "-fqq", "-o/dev/null", "-etrace=fsync,fdatasync", "-einject=fsync,fdatasync:delay_enter=400000"
+    async with run.cluster(Up, gateways=3) as up, run.load(up, 20, plain), contextlib.AsyncExitStack() as stack:
+        members = [each for each in up.machines[0].processes() if "etcd" in each.name()]
+        tracers = [stack.enter_context(subprocess.Popen([*words, f"-p{each.pid}"])) for each in members]
+        for each in tracers:
+            stack.callback(each.terminate)
+        await asyncio.sleep(2)
+        for how, stage in ("cut", 0), ("pause", 2):
+            await drill(run, up, "stage", how, stage)
+        run.saw("", "three members were traced", [each.poll() for each in tracers] == [None] * 3)
 
 
 async def own_client(run: Run, up: Up, node: dict) -> None:

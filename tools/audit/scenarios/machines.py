@@ -293,11 +293,6 @@ async def disks(run: Run) -> None:
                 for promise in "P79", "P8":
                     run.saw(promise, f"{who} is refused, {when}", refused)
 
-        def retire(gateway: Machine) -> None:
-            cluster.power_off(gateway)
-            cluster.urls.remove(gateway.url)
-            cluster.size -= 2
-
         run.saw("P82", "a gateway beyond loopback, with no key", await keys.answer("nobody", melbourne), 401)
         await keys.import_new(sydney, *TENANTS)
         await keys.create(sydney, "revoked")
@@ -344,7 +339,7 @@ async def disks(run: Run) -> None:
             async with run.fault(
                 cluster, None, "the first machine is lost with its disk", lost := await cluster.nodes_of(sydney)
             ):
-                retire(sydney)
+                cluster.retire(sydney)
                 await asyncio.sleep(5)
                 run.saw("P81", "the other two mend the ring", await eventually(cluster.is_whole, 30))
                 await cluster.admin(melbourne, "remove", lost[0]["name"])

@@ -15,7 +15,7 @@ from scenarios.machines import COST, DISTANT, SMALL_CACHE, power_cut
 from workload import SCHEMA, excerpt, plain
 
 LARGE_S, ATTACK_S = 60, 60
-FIRST_TOKEN_S, ATTACKED_FIRST_TOKEN_S = 15, 2  # docs/overload.md, and docs/measuring.md, Attacks
+FIRST_TOKEN_S, ATTACKED_FIRST_TOKEN_S = 15, 2  # P69, P96
 # docs/api.md, JSON: a string that the model ends too soon is never lengthened, whatever its schema costs.
 CLOSED_TOO_SOON = "invalid_output, where the model closed its string too soon"
 NOT_TOO_COSTLY = {"200", "429", CLOSED_TOO_SOON}

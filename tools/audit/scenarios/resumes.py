@@ -51,13 +51,15 @@ async def resume_on_each_gateway(run: Run, up: Up, what: str, request: dict, who
 
 
 def check_tokens_alone(run: Run, request: dict, whole: dict, part: dict, rest: dict) -> None:
-    """It must be refused if its prompt may have been cut, or its client has a part of a call. Otherwise it may be
-    refused only if the answer has a call, which can begin before its client sees it."""
+    """It must be refused if its client has a part of a call. Otherwise it may be refused only if the answer has a
+    call, which can begin before its client sees it."""
     *_, had = readings(request | {"attempts": [part]})
     *_, unbroken = readings(request | {"attempts": [whole]})
     is_refused = rest["status"] == 400 and "system_fingerprint" in rest["data"][0][1]
     joins = rest["status"] == 200 and held(request, part, rest) == held(request, whole)
-    if "truncate_prompt_tokens" in request["body"] or had.choices[0].calls:
+    if "tools" not in request["body"]:
+        run.saw("P26", "the status of tokens alone, and whether they join up", [rest["status"], joins], [200, True])
+    elif had.choices[0].calls:
         run.saw("P26", "tokens alone are refused where they do not say enough", is_refused)
     else:
         may_be_in_a_call = bool(unbroken.choices[0].calls) or unbroken.choices[0].finish == "length"

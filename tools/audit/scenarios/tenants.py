@@ -1,4 +1,4 @@
-"""Tenants' usage, weights and limits, while nodes fail. `usage` needs root."""
+"""Tenants' usage, weights and limits, while nodes fail. `usage` and `lost_gateways` need root."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ import signal
 import time
 
 from bills import LOST_DISK_S
-from clusters import Machines, Up, coordinator_of, eventually
+from clusters import Machines, Up, command, coordinator_of, eventually
 from run import Run
 from scenarios.faults import drill
 from scenarios.machines import COST, EVERY_LINK, power_cut
@@ -62,6 +62,36 @@ async def usage(run: Run) -> None:
                     await asyncio.sleep(3)
                     gateway.start()
             await power_cut(run, cluster, None, "power cut of every machine", *cluster.machines)
+
+
+async def lost_gateways(run: Run) -> None:
+    """Each of three gateways is lost with its disk, and replaced. So in the end all earlier usage is a copy's."""
+    run.is_metered = True
+    run.write("scenario", usage_promises="P113 P406")
+    options = {"gateways": ["melbourne", "brisbane"], "joiners": ["perth", "perth", "sydney"], "node_flags": COST}
+    async with run.cluster(Machines, **options) as cluster:
+
+        async def strict_status() -> int | None:
+            return (await command(*cluster.on(cluster.consoles()[0], "usage", "--strict")))[0]
+
+        await eventually(cluster.is_home, 30)
+        async with run.load(cluster, 30, billed_alone):
+            for gateway in run.rng.sample(cluster.consoles(), 3):
+                await asyncio.sleep(LOST_DISK_S + 5)  # So that each has usage which must outlive it.
+                victims, city = await cluster.nodes_of(gateway), gateway.folder.name.partition("-")[0]
+                async with run.fault(cluster, None, f"{city}'s gateway is lost", victims, forgets_s=LOST_DISK_S):
+                    cluster.retire(gateway)
+                    shutil.rmtree(gateway.folder)
+                    await asyncio.sleep(5)
+                    await run.read_usage(cluster)
+                    run.saw("P406", "`relay usage --strict` with a gateway down", await strict_status(), 1)
+                    other = cluster.consoles()[0]
+                    await cluster.admin(other, "remove", victims[0]["name"])
+                    fresh = cluster.add(city, "join", await cluster.admin(other, "token", "--gateway"), "--gateway")
+                    cluster.size += 2
+                    victims.append({"name": "the new gateway", "url": fresh.url})  # Clients try it before it is up.
+                await run.read_usage(cluster)
+        run.saw("P406", "`relay usage --strict` with all of them replaced", await strict_status(), 0)
 
 
 def sized(tenant: str, output: int, **labels: object):

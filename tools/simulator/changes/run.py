@@ -116,11 +116,15 @@ class ChangeRun:
         pool = Pool(phase, number + 1, spec, (name,), lineage)
         return Catalog({pool.id: pool})
 
+    def replaces_next(self) -> bool:
+        """Whether the next change replaces the main model. Otherwise it adds or removes another."""
+        return self.rng.random() < 0.5
+
     def _change(self) -> None:
         catalog = self.roster.catalog
         gateway = self.rng.choice([each for each in self.gateways if each.process.running])
         added = [id for id, pool in catalog.live.items() if ADDED in pool.names]
-        if self.rng.random() < 0.5:
+        if self.replaces_next():
             change = self._new_pool(MAIN, 0)
         else:
             change = (

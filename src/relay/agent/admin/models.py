@@ -6,7 +6,7 @@ Nothing here carries a change out. Once it is recorded, every gateway's `PoolCon
 import asyncio
 import dataclasses
 import time
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import PurePosixPath
 from typing import NamedTuple
 
@@ -30,6 +30,7 @@ from relay.control.changes.steps import LIMITS_S
 from relay.control.etcd.bodies import EtcdError
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
+from relay.model.checkpoint import COMMIT
 from relay.options import listed
 
 LOOK_EVERY_S = 0.25
@@ -294,9 +295,7 @@ class Models:
         machines = sum(catalog.pool_of(machine) == id for machine in workers)
         info = PoolInfo(id, pool.names, state, is_settled, machines=machines, detail=detail or None)
         if replica := self._files.replicas.get(pool.spec):
-            return replace(
-                info, model=PurePosixPath(replica.spec.model).name, stages=replica.spec.layout.stages
-            )
+            return replace(info, model=_title(replica, pool.names), stages=replica.spec.layout.stages)
         return info
 
 
@@ -323,3 +322,9 @@ def _about_downtime(replica: Replica, *, streams_follow: bool) -> str:
         f"for about {RESTART_S + size_bytes / FETCHED_BYTES_PER_S:.0f} s, as the machines "
         f"restart and fetch {size_bytes / 1e9:.2f} GB at 1 Gbit/s. New requests wait for up to --stall-s"
     )
+
+
+def _title(replica: Replica, names: Sequence[str]) -> str:
+    """Its file's name. A folder from the Hub is named for its commit, so its first name goes before that."""
+    name = PurePosixPath(replica.spec.model).name
+    return f"{names[0]}@{name[:8]}" if names and COMMIT.fullmatch(name) else name

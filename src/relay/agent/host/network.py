@@ -6,29 +6,50 @@ import sys
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from typing import Any
 
 import psutil
 
 from relay.errors import UserError
+from relay.options import EVERY_ADDRESS
 from relay.system.processes import LOOPBACK, POLL_S
 from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
 
 MAX_PORTS_TRIED = 500
 RELEASE_S = 1.5  # After a quick restart, our own last processes may still be dying.
 MOVED_AFTER_S = 30.0  # With another address for this long, a machine has moved.
-ANYWHERE = "192.0.2.1"  # Reserved for examples, so the default route is the one that leads there.
+# Reserved for examples, so a default route is the one that leads there.
+ANYWHERE = "192.0.2.1", "2001:db8::1"
 
 
-def own_host(towards: str = ANYWHERE) -> str:
-    """The address that packets to `towards` leave from, or failing that any but loopback's."""
-    with suppress(OSError):
-        family, kind, _, _, target = socket.getaddrinfo(towards, 1, type=socket.SOCK_DGRAM)[0]
-        with socket.socket(family, kind) as sock:
+def own_host(*towards: str) -> str:
+    """The address that packets to the first of these within reach leave from, or else any but loopback's."""
+    for family, target in (each for host in towards or ANYWHERE for each in _addresses_of(host)):
+        with suppress(OSError), socket.socket(family, socket.SOCK_DGRAM) as sock:
             sock.connect(target)  # Sends nothing.
-            return str(sock.getsockname()[0])
-    addresses = (each for interface in psutil.net_if_addrs().values() for each in interface)
-    hosts = (each.address for each in addresses if each.family == socket.AF_INET)
-    return next((host for host in hosts if not is_loopback(host)), LOOPBACK)
+            if not _is_of_one_link(host := str(sock.getsockname()[0])):
+                return host
+    addresses = [each for interface in psutil.net_if_addrs().values() for each in interface]
+    families = socket.AF_INET, socket.AF_INET6
+    hosts = (each.address for family in families for each in addresses if each.family == family)
+    return next((host for host in hosts if not is_loopback(host) and not _is_of_one_link(host)), LOOPBACK)
+
+
+def _addresses_of(host: str) -> list[tuple[socket.AddressFamily, tuple[Any, ...]]]:
+    try:
+        return [(each[0], each[4]) for each in socket.getaddrinfo(host, 1, type=socket.SOCK_DGRAM)]
+    except (OSError, UnicodeError):
+        return []
+
+
+def _is_of_one_link(host: str) -> bool:
+    return host.startswith("fe80:")
+
+
+def _everywhere_for(host: str) -> str:
+    """IPv6's takes callers of both kinds."""
+    has_ipv6 = any(family == socket.AF_INET6 for family, _ in _addresses_of(host))
+    return "::" if has_ipv6 and socket.has_dualstack_ipv6() else "0.0.0.0"
 
 
 def host_once_up(
@@ -66,7 +87,7 @@ def _host_and_port(advertise: str) -> tuple[str, int | None]:
         if advertise.count(":") == 1 or "]:" in advertise:
             host, port = "", 0
             host, port = split_address(advertise)
-    if port == 0 or host in ("", "0.0.0.0", "::"):
+    if port == 0 or host in ("", *EVERY_ADDRESS):
         raise UserError("--advertise takes the HOST or HOST:PORT that others reach this machine by")
     return host, port
 
@@ -86,18 +107,16 @@ class Listeners:
                 "a gateway's four ports must keep their numbers through NAT; "
                 "give --advertise with no port, and choose the first with --node-port"
             )
-        everywhere = "::" if ":" in self.advertise else "0.0.0.0"
         # Behind a NAT the advertised address is not one of ours, so it cannot be the one that we bind.
-        self.bind = (
-            self.advertise.replace("localhost", LOOPBACK) if is_loopback(self.advertise) else everywhere
-        )
+        host = self.advertise
+        self.bind = host.replace("localhost", LOOPBACK) if is_loopback(host) else _everywhere_for(host)
 
     def from_outside(self, worker_port: int) -> str:
         return join_address(self.advertise, self._outer_port or worker_port)
 
     def from_here(self, port: int) -> str:
         """How this machine reaches itself, which may not be as others do."""
-        return join_address({"0.0.0.0": LOOPBACK, "::": "::1"}.get(self.bind, self.bind), port)
+        return join_address(LOOPBACK if self.bind in EVERY_ADDRESS else self.bind, port)
 
     def keep(self, port: int, host: str | None = None) -> bool:
         """Hold a port of last time's for its own claim, so that no earlier one finds it. False if taken."""

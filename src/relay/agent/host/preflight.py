@@ -6,6 +6,7 @@ from dataclasses import fields
 from pathlib import Path
 from typing import TYPE_CHECKING, NoReturn
 
+from relay.backend.cache.key_balance import check_biases
 from relay.backend.footprint import is_16_bit, model_bytes
 from relay.coordinator.keys.keys_file import read_keys
 from relay.errors import UserError
@@ -30,10 +31,6 @@ _INT8_WEIGHTS = (
     "It changes tokens, by about as much as Q8_0 does."
 )
 _INT8_CACHE = "--kv-cache-dtype int8 would halve the KV cache and attention's time. It too changes tokens."
-_BIASED_KEYS = (
-    "--kv-cache-dtype int8 may spoil this model's answers: its keys have biases, which can be too large "
-    "for 8 bits. Compare some answers with and without the option."
-)
 # Which drafter a ring does use is told once it serves.
 _BEFORE_THE_CACHE = "A draft model that is named gets its memory before the KV cache does."
 _IF_IT_FITS = (
@@ -74,6 +71,14 @@ def find_draft_model(
     return fetch_from_hub(_as_last_served(found, served, terminal, is_repeated))
 
 
+def on_this_machine(model: Path | None, terminal: Terminal) -> tuple[Path | None, str | None]:
+    """For `--model`: its path, and its Hub id if that is how it was named."""
+    if model is None or not hub_id_of(str(model)):
+        return model, None
+    checkpoint, hub_id = find_model(str(model), terminal)
+    return checkpoint.path, hub_id
+
+
 def hub_id_of(name: str) -> "HubId | None":
     """A file of that name comes first, and then the Hub's library, which is slow to load, is not needed."""
     if (path := Path(name).expanduser()).exists() or path.suffix == ".gguf" or "/" not in name:
@@ -102,9 +107,10 @@ def _as_last_served(
 def check_serving(
     checkpoint: Checkpoint, serving: ServingOptions, stages: int, tell: Callable[[str], None]
 ) -> None:
-    layers = checkpoint.config.layers
-    if not 1 <= stages <= layers:
-        raise UserError(f"the model has {layers} layers, so --stages must be from 1 to {layers}")
+    layers, most = checkpoint.config.layers, len(checkpoint.config.stage_starts)
+    if not 1 <= stages <= most:
+        runs = f" in {most} runs that cannot be split" if most < layers else ""
+        raise UserError(f"the model has {layers} layers{runs}, so --stages must be from 1 to {most}")
     if (serving.max_model_len or 0) > (context := checkpoint.config.context):
         raise UserError(f"the model's context is {context:,} tokens, so --max-model-len can be no more")
     token_bytes_of(checkpoint.tokenizer(), checkpoint.config.vocabulary)  # Or nodes would fail at each start.
@@ -120,7 +126,7 @@ def check_serving(
     drafts = may_draft(serving, stages)
     if serving.draft_model and (draft := open_draft_model(serving.draft_model, checkpoint)):
         if not drafts:
-            tell(f"{draft.checkpoint.name} is unused: {_WHEN_IT_DRAFTS}")
+            tell(f"{draft.checkpoint.title} is unused: {_WHEN_IT_DRAFTS}")
         else:
             tell(_IF_IT_FITS if serving.draft_choice == "found" else _BEFORE_THE_CACHE)
     elif drafts and usable_draft_model(serving, checkpoint, tell):
@@ -136,7 +142,7 @@ def _tell_conversions(checkpoint: Checkpoint, quantize: str | None, tell: Callab
         tell(f"With no kernel for {kinds}, Relay widens it to {WIDENED_TO}: {more_gb:.2f} GB more memory.")
     loaded = checkpoint.quantized(quantize)
     if quantize and not loaded.quantization:
-        tell(f"{checkpoint.name} has no floats to round, so --quantize changes nothing.")
+        tell(f"{checkpoint.title} has no floats to round, so --quantize changes nothing.")
     if (more_gb := (model_bytes(loaded) - model_bytes(checkpoint)) / 1e9) >= 0.01:
         tell(f"--quantize {quantize} widens this model's weights: {more_gb:.2f} GB more memory.")
     _advise_on_eight_bits(checkpoint, quantize, tell)
@@ -144,12 +150,10 @@ def _tell_conversions(checkpoint: Checkpoint, quantize: str | None, tell: Callab
 
 def _advise_on_eight_bits(checkpoint: Checkpoint, quantize: str | None, tell: Callable[[str], None]) -> None:
     config = checkpoint.config
-    has_biased_keys = config.qkv_bias and not config.qk_norm  # See journal/int8-kv-cache.md.
-    if config.kv_cache_dtype == "int8" and has_biased_keys:
-        tell(_BIASED_KEYS)
+    check_biases(checkpoint)
     if not quantize and is_16_bit(config) and _is_all_floats(checkpoint):
         tell(_INT8_WEIGHTS)
-        if config.kv_cache_dtype == "auto" and config.allows_int8_cache and not has_biased_keys:
+        if config.kv_cache_dtype == "auto" and config.suits_int8_cache:
             tell(_INT8_CACHE)
 
 
@@ -172,7 +176,7 @@ def _tell_defaults(defaults: Defaults, tell: Callable[[str], None]) -> None:
 def _advice_on_distilling(checkpoint: Checkpoint, path: Path | None) -> str | None:
     command = f"relay distill --model {checkpoint.path} --minutes"
     try:
-        drafter, why = read_drafter(checkpoint, path), f"{checkpoint.name} has no drafter"
+        drafter, why = read_drafter(checkpoint, path), f"{checkpoint.title} has no drafter"
     except CheckpointError as error:
         drafter, why = None, str(error)
     if drafter is None:

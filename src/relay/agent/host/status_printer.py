@@ -15,7 +15,7 @@ class StatusPrinter:
     def __init__(self, terminal: Terminal, when_serving: str) -> None:
         self.problem: str | None = "nobody has said yet"  # Why the cluster is not serving.
         self._terminal, self._when_serving = terminal, when_serving
-        self._is_aside = False
+        self._is_aside = self._is_leaving = False
         self._place = ""
         self._front_problem: str | None = None
         self._own_wait: tuple[str, int, int] | None = None  # Shown before `problem`, as it may be the cause.
@@ -31,7 +31,7 @@ class StatusPrinter:
 
     def on_update(self, problem: str | None) -> None:
         problem = problem or self._front_problem
-        if problem is None and self.problem is not None:
+        if problem is None and self.problem is not None and not self._is_leaving:
             self._terminal.say(self._when_serving)
         self.problem = problem
         self._show()
@@ -53,8 +53,8 @@ class StatusPrinter:
                 self._take_place("a spare")
             case {"event": "assigned", "ring": ring, "stage": stage}:
                 self._take_place(f"stage {stage} of ring {ring}")
-            case {"event": str(text)} if text.startswith("passing over the draft"):
-                self._terminal.say(_sentence(text))
+            case {"notice": str(notice)}:
+                self._terminal.warn(notice)
             case {"event": "ended" | "cannot preload", "reason": reason}:
                 self._own_wait = f"About to try again: {reason}", 0, 0
                 self._terminal.say(_sentence(reason))
@@ -75,7 +75,8 @@ class StatusPrinter:
         self._terminal.say("This machine's model or settings have changed, so it hands over its stage")
 
     def on_leaving(self) -> None:
-        self._is_aside = False
+        self._is_aside, self._is_leaving = False, True
+        self._terminal.say("This machine is leaving the cluster")
         self._own_wait = "Handing over this machine's work; Ctrl-C stops at once", 0, 0
         self._show()
 

@@ -31,6 +31,7 @@ SAVE_EVERY_S = 0.1
 SAVES_A_CHECK = 10  # Of whether the files of keys are as they were written.
 SAVES_A_ROSTER_CHECK = 100  # Likewise. Commands find the gateways by that file.
 TIMEOUT_S = 2.0
+CATCHING_UP_S = 3 * TIMEOUT_S  # For one that has been silent, as it may be slow to take all that it lacks.
 FRESH_S = EVERY_S + TIMEOUT_S
 GONE_AFTER_S = 10.0  # Until then one that has missed a call is tried in every round.
 AMONG_MANY_S = 1.5  # Between calls to a gateway whose word must stay fresh.
@@ -125,6 +126,11 @@ class Gossiper:
             for at, heard in self._heard.items()
             if now_s < heard.until_s and names.get(at) == heard.gossip.standing.name != self.name
         }
+
+    @property
+    def addresses(self) -> dict[str, str]:
+        """Of those, by name."""
+        return {each.standing.name: address for address, each in self.answering.items()}
 
     @property
     def etcd_states(self) -> dict[str, EtcdState]:
@@ -326,9 +332,11 @@ class Gossiper:
         return AMONG_MANY_S if self._must_hear_all or is_seated else gateways * EVERY_S / 2
 
     async def _ask(self, address: str, ours: Gossip) -> Gossip:
-        """Raises as `ControlServers` does."""
+        """Raises as `ControlServers` does. A long reply may take any time, while it keeps coming."""
+        is_fresh = address in self._heard and time.monotonic() < self._heard[address].until_s
+        silent_s = TIMEOUT_S if is_fresh else CATCHING_UP_S
         try:
-            theirs = await asyncio.to_thread(self._control_servers.ask, address, "gossip", Gossip, ours)
+            theirs = await self._control_servers.ask_at_length(address, "gossip", Gossip, ours, silent_s)
         except OtherVersionError:
             self._of_other_versions.add(address)
             raise

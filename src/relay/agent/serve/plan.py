@@ -23,7 +23,7 @@ from relay.control.changes.recipes import Recipe, note_recipe, recipe_for
 from relay.errors import UserError
 from relay.migrations.flags import migrate_flags
 from relay.model.errors import CheckpointError
-from relay.model.missing_fields import SUFFIX, MissingFieldsError
+from relay.model.gguf.missing_fields import SUFFIX, MissingFieldsError
 from relay.options import ServingOptions
 from relay.system.terminal import Terminal
 

@@ -10,7 +10,7 @@ from typing import TypeVar
 from relay.agent.host.preflight import find_draft_model, hub_id_of, may_draft
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError
 from relay.model.draft_model import open_draft_model
-from relay.model.relatives import published_sibling, relative_beside
+from relay.model.relatives import Published, published_sibling, relative_beside
 from relay.options import NO_DRAFT_MODEL, ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
 from relay.system.terminal import Terminal
@@ -20,16 +20,23 @@ PATIENCE_S = 10.0  # For a sibling that is still being fetched when the model is
 Serving = TypeVar("Serving", bound=ServingOptions)
 
 
+def pinned_sibling(model: str) -> Published | None:
+    """If the model is named by a Hub id, and its own publisher has one."""
+    if not (found := hub_id_of(model)):
+        return None
+    publisher, _, name = found.repository.partition("/")
+    sibling = published_sibling(name)
+    return (
+        sibling if sibling and sibling.revision and sibling.repository.startswith(f"{publisher}/") else None
+    )
+
+
 def fetch_sibling(model: str, serving: ServingOptions, stages: int) -> Future[Path] | None:
-    """In the background, if the model is named by a Hub id and its own publisher has a pinned sibling."""
-    if not (_is_ours_to_choose(serving, stages) and (found := hub_id_of(model))):
+    """The `pinned_sibling`, in the background."""
+    if not (_is_ours_to_choose(serving, stages) and (sibling := pinned_sibling(model))):
         return None
     from relay.model.hub import HubId, fetch_from_hub
 
-    publisher, _, name = found.repository.partition("/")
-    sibling = published_sibling(name)
-    if not (sibling and sibling.revision and sibling.repository.startswith(f"{publisher}/")):
-        return None
     fetched = Future[Path]()
 
     def fetch() -> None:
@@ -70,7 +77,7 @@ def with_draft_model(
     elif path:
         terminal.say(f"Drafting with {path}, which changes no token. To decline: --draft-model none")
         return replace(serving, draft_model=path, draft_choice="found")
-    elif not fetched and (sibling := published_sibling(serving.served_model_name or checkpoint.name)):
+    elif not fetched and (sibling := published_sibling(serving.served_model_name or checkpoint.title)):
         terminal.say(f"A small sibling can make it several times as fast: --draft-model {sibling.repository}")
     return serving
 

@@ -93,8 +93,8 @@ def _write(
             structs.replace(layout, stages=1, rings=None, sites=()),
             replace(serving, standby=False),
         )
-    if (layers := checkpoint.config.layers) < layout.stages and not asked.stages:
-        notes.say(f"{checkpoint.name} has only {layers} layers, so --stages is {layers} from now on.")
+    if (layers := len(checkpoint.config.stage_starts)) < layout.stages and not asked.stages:
+        notes.say(f"{checkpoint.title} has only {layers} layers, so --stages is {layers} from now on.")
     layout = structs.replace(layout, stages=asked.stages or min(layout.stages, layers))
     is_named_by_file = serving.served_model_name is None and names == (checkpoint.name,)
     kept = ONLY_FLAGS if replaced and replaced.spec.digests == checkpoint.digests() else ()

@@ -4,11 +4,12 @@ What must always hold: the agent, whose loop carries etcd's heartbeats, reads no
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 
 import msgspec
 
+from relay.agent.etcd.in_use import Chore
 from relay.agent.host.child import Child
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster.gossip import Gossiper
@@ -20,11 +21,6 @@ from relay.system.processes import NODE_ENVIRONMENT, RELAY, ProcessGroup
 
 TELL_EVERY_S = 0.25
 CLOSING_S = 30.0
-
-
-def peers_of(gossiper: Gossiper) -> Peers:
-    answering = {each.standing.name: address for address, each in gossiper.answering.items()}
-    return Peers(gossiper.roster, answering, gossiper.silent)
 
 
 class AccountsChild:
@@ -39,11 +35,11 @@ class AccountsChild:
         self._telling = asyncio.Lock()
 
     @asynccontextmanager
-    async def running(self) -> AsyncIterator[None]:
+    async def running(self, persist: Callable[[Chore], Coroutine[None, None, None]]) -> AsyncIterator[None]:
         """It outlasts the coordinator, so that the spare copy has that one's last usage."""
         with self._queue, self._its_queue:
             async with asyncio.TaskGroup() as tasks:
-                chores = tasks.create_task(self._keep()), tasks.create_task(self._keep_telling())
+                chores = [tasks.create_task(persist(each)) for each in (self._keep, self._keep_telling)]
                 yield
                 with suppress(ApiError, TimeoutError):
                     await asyncio.wait_for(self.call("close"), CLOSING_S)
@@ -57,10 +53,7 @@ class AccountsChild:
             accounts_dir=self._folder.accounts,
             queue=self._its_queue.fileno(),
         )
-        while True:
-            with suppress(OSError):  # The machine may be out of descriptors, or of processes.
-                await self._child.keep([*RELAY, "accounts", *own], lambda _: None)
-            await asyncio.sleep(TELL_EVERY_S)
+        await self._child.keep([*RELAY, "accounts", *own], lambda _: None)
 
     async def _keep_telling(self) -> None:
         while True:
@@ -71,7 +64,7 @@ class AccountsChild:
     async def _tell_of_peers(self) -> None:
         """Unless this life of the process knows them as they are."""
         async with self._telling:
-            peers = peers_of(self._gossiper)
+            peers = Peers(self._gossiper.roster, self._gossiper.addresses, self._gossiper.silent)
             if (telling := (self._child.process, peers)) != self._told:
                 self._told = None  # A call that is cancelled may still arrive.
                 await calls.call(self._queue, "peers", msgspec.json.encode(peers))

@@ -18,6 +18,7 @@ from relay.agent.usage.other_gateways import OtherGateways, Peers
 from relay.cluster.joining.client import ControlServers
 from relay.cluster.roster import Roster
 from relay.gateway.errors import ApiError
+from relay.gateway.event_loop import keep_returning_memory
 from relay.system.logs import pulse
 
 MAX_THREADS = 64  # Each call to another gateway takes one, and a lost city's must not hold up the rest.
@@ -54,6 +55,7 @@ class AccountsProcess:
         asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(MAX_THREADS))
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(calls.answer_calls(queue, self._answer))
+            tasks.create_task(keep_returning_memory())
             await self._knows_peers.wait()
             tasks.create_task(self._accountant.run())
             while True:

@@ -4,32 +4,47 @@ import asyncio
 import time
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from contextlib import contextmanager
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 from msgspec import Struct
 
-from relay.cluster.joining.client import ControlServers, NoAnswerError, RefusedError
+from relay.cluster.joining.client import CannotHelpError, ControlServers, NoAnswerError, RefusedError
 from relay.cluster.roster import Roster
 
 CALLS_AT_ONCE = 8
 CALL_S, LOOK_EVERY_S = 2.0, 0.5
 SILENT_S, LONGEST_CALL_S = 3.0, 600.0  # Either ends a patient call.
+TRIES = 3  # Of such a call. A busy gateway drops the handshakes that it is late for.
 
 Result = TypeVar("Result")
 
 
-class Peers(Struct, frozen=True):
+class Hearsay(Protocol):
     """What an agent knows of the other gateways, by gossip."""
 
+    @property
+    def roster(self) -> Roster: ...
+
+    @property
+    def addresses(self) -> dict[str, str]:
+        """Of those that answer, by name."""
+
+    @property
+    def silent(self) -> list[str]: ...
+
+
+class Peers(Struct, frozen=True):
+    """A copy of that, for the accounts process."""
+
     roster: Roster
-    answering: dict[str, str]  # Their addresses, by name.
+    addresses: dict[str, str]
     silent: list[str]
 
 
 class OtherGateways:
     """Each call raises NoAnswerError."""
 
-    def __init__(self, own_name: str, control_servers: ControlServers, peers: Callable[[], Peers]) -> None:
+    def __init__(self, own_name: str, control_servers: ControlServers, peers: Callable[[], Hearsay]) -> None:
         self.own_name, self._control_servers, self._peers = own_name, control_servers, peers
 
     @property
@@ -39,7 +54,7 @@ class OtherGateways:
     @property
     def answering(self) -> dict[str, str]:
         """Their addresses."""
-        return self._peers().answering
+        return self._peers().addresses
 
     @property
     def silent(self) -> list[str]:
@@ -53,10 +68,8 @@ class OtherGateways:
     async def ask_patiently(
         self, name: str, path: str, reply: type[Result], request: object, most_s: float = LONGEST_CALL_S
     ) -> Result:
-        """For a call that adds up or copies a great deal. It lasts until that gateway falls silent."""
-        call = asyncio.create_task(
-            self._control_servers.ask_at_length(self._address_of(name), path, reply, request)
-        )
+        """For a call that may be long, or wait behind one. It lasts until that gateway falls silent."""
+        call = asyncio.create_task(self._ask_while_heard(name, path, reply, request))
         heard_s = began_s = time.monotonic()
         try:
             while not (await asyncio.wait([call], timeout=LOOK_EVERY_S))[0]:
@@ -69,6 +82,17 @@ class OtherGateways:
                 return call.result()
         finally:
             call.cancel()
+
+    async def _ask_while_heard(self, name: str, path: str, reply: type[Result], request: object) -> Result:
+        tries_left = TRIES
+        while True:
+            try:
+                return await self._control_servers.ask_at_length(self._address_of(name), path, reply, request)
+            except CannotHelpError:
+                raise
+            except NoAnswerError:
+                if not (tries_left := tries_left - 1) or name not in self.answering:
+                    raise
 
     def _address_of(self, name: str) -> str:
         if not (gateway := self.roster.reachable_gateways.get(name)):

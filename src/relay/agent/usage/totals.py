@@ -18,12 +18,10 @@ from relay.accounts.totals import IMPORTED_USAGE_LOG, Gap, Scope, Subtotal, Usag
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.usage_log_copies import UsageLogCopies, Versions
-from relay.cluster.joining.client import NoAnswerError
 from relay.gateway.errors import ApiError
 from relay.migrations.accounts.totals import ImportedUsage
 
 TRIES = 4  # A gateway may be lost, or drop a copy, between two of our calls.
-ASKS_OF_THE_BUSY = 3  # Of a gateway that misses a call, but whose agent is still heard.
 ON_ITS_WAY_S = 0.3  # What a coordinator cannot write, it gives to another gateway within this time.
 COPYING_S = 3.0
 
@@ -38,6 +36,8 @@ class UsageTotals:
     def __init__(self, folder: AccountsFolder, others: OtherGateways, copies: UsageLogCopies) -> None:
         self._folder, self._others, self._copies = folder, others, copies
         self._imported = ImportedUsage()
+        # Threads that go through rows hand each other the GIL at every one, which doubles their work.
+        self._adding = asyncio.Lock()
 
     async def report(self, scope: Scope) -> UsageReport:
         """With all that the gateways which answer have saved by now."""
@@ -45,12 +45,14 @@ class UsageTotals:
         damaged = await asyncio.to_thread(those_set_aside, self._folder.path)
         gaps += [Gap(self._others.own_name, damage_notice(each)) for each in damaged]
         names = tuple(sorted({each.gateway for each in gaps}))
-        found = await asyncio.to_thread(total, subtotals, scope)
+        async with self._adding:
+            found = await asyncio.to_thread(total, subtotals, scope)
         return UsageReport([replace(each, may_lack=names) for each in found], gaps)
 
     async def subtotals(self, query: SubtotalQuery) -> list[Subtotal]:
         """Of our own copies. What is shown is copied first, so that no total falls if this disk is lost."""
-        found = await self._folder.use(partial(self._read, query=query))
+        async with self._adding:
+            found = await self._folder.use(partial(self._read, query=query))
         with suppress(TimeoutError):
             async with asyncio.timeout(COPYING_S):
                 await self._copies.copy_to_holders(newest([each.versions for each in found]))
@@ -69,25 +71,15 @@ class UsageTotals:
         All are asked twice. A usage log that moves during the first round of calls is found in the second.
         """
         names = [self._others.own_name, *self._others.answering]
-        first, _ = await call_each(names, self._usage_logs_at)
+        first, _ = await call_each(names, self._copies.usage_logs_at)
         if short_of_disk(first):
             await asyncio.sleep(ON_ITS_WAY_S)
-        second, _ = await call_each(first, self._usage_logs_at)
+        second, _ = await call_each(first, self._copies.usage_logs_at)
         return {
             name: replace(second[name], versions=newest([first[name].versions, second[name].versions]))
             for name in names
             if name in second
         }
-
-    async def _usage_logs_at(self, name: str) -> UsageLogs:
-        """One that is adding up another's total may be late. Raises NoAnswerError."""
-        for _ in range(ASKS_OF_THE_BUSY - 1):
-            try:
-                return await self._copies.usage_logs_at(name)
-            except NoAnswerError:
-                if name not in self._others.answering:
-                    raise
-        return await self._copies.usage_logs_at(name)
 
     async def _collect(self, scope: Scope) -> tuple[list[Subtotal], list[Gap]]:
         failed: set[str] = set()

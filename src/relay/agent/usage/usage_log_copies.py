@@ -17,7 +17,7 @@ from functools import partial
 
 from relay.accounts.database import Database, sync
 from relay.accounts.holders import COPIES, by_owner, covers, holders_of
-from relay.accounts.pages import COPY_EVERY_S, Page, UsageLogs
+from relay.accounts.pages import CATCHING_UP_SHARE, COPY_EVERY_S, Page, UsageLogs
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.cluster.joining.client import NoAnswerError
@@ -26,7 +26,7 @@ from relay.gateway.errors import ApiError
 ROUND_S = 2 * COPY_EVERY_S  # By the next round, a replicator that works has delivered what we have now.
 LOST_S = 10.0  # Another stands in for a gateway that has been silent, or has taken no page, for so long.
 PAGES_A_ROUND = 5  # For each gateway, so that a large copy is spread out, and holds up no other.
-PAGE_S = 15.0  # For a gateway to save one. A busy one is slow, and is not lost.
+PAGE_S = 15.0  # For a gateway to save one, or to say what it has. A busy one is slow, and is not lost.
 MAX_PAGES = 10_000  # In a hand-over.
 UNWRITTEN_S = 5 * COPY_EVERY_S  # A coordinator that cannot write says so more often than this.
 
@@ -69,14 +69,17 @@ class UsageLogCopies:
         """Of any gateway. Raises NoAnswerError."""
         if name == self._others.own_name:
             return await self.hear(UsageLogs({}))
-        return await self._others.ask(name, "usage_logs", UsageLogs, UsageLogs({}))
+        return await self._others.ask_patiently(name, "usage_logs", UsageLogs, UsageLogs({}), PAGE_S)
 
     async def run(self) -> None:
         """For ever."""
+        spent_s = 0.0
         while True:
-            await asyncio.sleep(ROUND_S)
+            await asyncio.sleep(min(max(ROUND_S, spent_s / CATCHING_UP_SHARE), LOST_S))
+            began_s = time.process_time()
             with suppress(ApiError):  # The coordinator tells of a disk that fails.
                 await self.mend(time.monotonic())
+            spent_s = time.process_time() - began_s
 
     async def mend(self, now_s: float) -> None:
         """One round. It gives only what we had at the last, so a live log is left to its replicator."""

@@ -27,6 +27,7 @@ from relay.backend.kernels.attention_scratch import (
     gather,
     new_scratch,
 )
+from relay.backend.kernels.balance import centre_score
 from relay.backend.kernels.byte_attention import mix_bytes
 from relay.backend.kernels.byte_heads import round_query, spread
 from relay.backend.kernels.jit import inline, inner, kernel
@@ -54,6 +55,7 @@ from relay.backend.kernels.slots import Slots, locate, position_of
 from relay.backend.kernels.thread_pool import Tickets, for_each, take_tickets, together
 
 TASK_ROWS, TASK_QUERIES = 16, 64  # A bundle has up to the first many rows, or more to reach the second.
+MERGED_HEADS = 8  # Of a row, by one thread at a time.
 CLAIMS = 8  # Each thread takes its share of the tasks in about this many runs of heads.
 # The first is for each sequence, and is passed only to keep a bundle's rows together.
 PARTIAL_FLOATS, MAX_PARTIAL_FLOATS = 2**21, 2**25
@@ -203,8 +205,9 @@ def _attend_task(
         start, shared, last_slot = _begin_tile(how, cache, rows, x, task, tile, scratch)
         pages = start // PAGE_SLOTS, last_slot // PAGE_SLOTS
         queries, value_scales = address(scratch.queries, 0), address(scratch.value_scales, 0)
-        # Memory is kept busy: values are fetched while keys are scored, and then the next head's keys.
-        to_values = -part_bytes if first == 0 else 0
+        # Memory is kept busy, in the order of its addresses: the next head's values are fetched while keys
+        # are scored, and then its keys.
+        to_values = (part_bytes if task.is_followed else -part_bytes) if first == 0 else 0
         to_next = 3 * part_bytes if task.is_followed and tile.stop == count else 0
         call_tile(how.tiles.score, (*head, len(tile), *pages, queries, *weights, value_scales, to_values))
         if how.piece:
@@ -287,14 +290,32 @@ def _attend_tasks(
     _walk_tasks(how, cache, rows, x, partials, plan, new_scratch(how, last_slot), claim, tickets)
 
 
+@inline
+def _prefetch_partials(how: Attention, row: int, heads: range, partials: Floats, out: Floats) -> None:
+    """Other cores wrote them, and each would be waited for in turn."""
+    for head in heads:
+        for segment in range(len(partials)):
+            partial = partials[segment, head // how.group, row * how.group + head % how.group]
+            for at in range(0, len(partial), LANES):
+                prefetch(partial, at)
+        for at in range(0, how.value_width, LANES):
+            prefetch(out, head * how.value_width + at)
+
+
 @for_each
-def _merge(index: int, how: Attention, cache: Slots, rows: Rows, partials: Floats, out: Floats) -> None:
-    """Merge the segments' partial results, for one group of a row's heads."""
-    (group, row), width = divmod(index, len(out)), how.value_width
+def _merge(
+    index: int, how: Attention, cache: Slots, rows: Rows, x: Floats, partials: Floats, out: Floats
+) -> None:
+    """Merge the segments' partial results, for some of a row's heads."""
+    (part, row), width = divmod(index, len(out)), how.value_width
     position = position_of(cache, rows, row)
     first, stop = _first_position(how, position) // how.segment, position // how.segment + 1
-    for within in range(how.group):
-        head, place = group * how.group + within, row * how.group + within
+    heads = range(part * MERGED_HEADS, min((part + 1) * MERGED_HEADS, how.heads))
+    _prefetch_partials(how, row, heads, partials[first:stop], out[row])
+    for head in heads:
+        group, place = head // how.group, row * how.group + head % how.group
+        for segment in range(first, stop if len(how.turns) else first):
+            partials[segment, group, place, TOP] += centre_score(how, x[row], head, segment)
         sums = partials[first, group, place]
         top, total = sums[TOP], sums[TOTAL]
         for segment in range(first + 1, stop):
@@ -339,5 +360,9 @@ def attend(how: Attention, cache: Slots, rows: Rows, x: Floats, out: Floats, thr
         claim = max(1, min(groups, len(plan.segments) * groups // (CLAIMS * threads)))
         work = how, cache, some, x[start:stop], partials, plan, last_slot, claim
         _attend_tasks(threads, (*work, np.zeros(1, np.int64)))
-        count = (stop - start) * how.heads // how.group
-        _merge(row_threads(partials, threads), count, (how, cache, some, partials, out[start:stop]))
+        count = (stop - start) * -(-how.heads // MERGED_HEADS)
+        _merge(
+            row_threads(partials, threads),
+            count,
+            (how, cache, some, x[start:stop], partials, out[start:stop]),
+        )

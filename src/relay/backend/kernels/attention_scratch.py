@@ -35,6 +35,7 @@ class Attention(NamedTuple):
     windowed: bool  # Whether its keys and values are in `Slots.window_kv`.
     first_head: int  # Where this layer's key heads start in a page.
     sinks: Floats  # For each head, if the model has them.
+    turns: Floats  # The rotary table, if the keys have lost their centres. See `balance`.
 
 
 class Scratch(NamedTuple):

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import Floats, Ints
 from relay.backend.kernels.jit import inline, inner, kernel
-from relay.backend.kernels.maths import exp, largest, log
+from relay.backend.kernels.maths import ONE_BITS, exp, largest, log
 from relay.backend.kernels.simd import (
     LANES,
     Vector,
@@ -24,6 +24,7 @@ from relay.backend.kernels.simd import (
     splat,
     store,
     sum_lanes,
+    to_bits,
     to_float,
 )
 from relay.backend.kernels.thread_pool import Tickets, take_ticket, together
@@ -43,6 +44,7 @@ Settings = NDArray[np.void]
 GREEDY_BELOW = 1e-5  # A lower temperature means argmax, as in vLLM.
 LOGIT_LIMIT = 1e30
 BISECTIONS = 300  # Enough to separate any two floats.
+LEAST_NOISE = -3.0  # So the likeliest token's noisy score is above this.
 THREADED_LOGITS = 80_000
 # To a drafter, a token that `top_p` and its like rule out is this far below the drawn one...
 CUT_OFF_MARGIN = 1.5
@@ -89,6 +91,12 @@ def gumbel_of(u: Vector) -> Vector:
     series = fma(fma(u, 1 / 3, 0.5), u, 1.0) * u
     exponential = if_above(u, 2.0**-7, 0.0 - log(maximum(1.0 - u, 2.0**-25)), series)
     return 0.0 - log(exponential)
+
+
+@inline
+def _most_noise(u: Vector) -> Vector:
+    """The noise is below `-log(u)`, and a float's bits are never above its logarithm to the base two."""
+    return to_float(ONE_BITS - to_bits(u)) * (0.7 / 2**23) + 0.01
 
 
 @kernel
@@ -166,7 +174,11 @@ def _draw_one(scores: Floats, noisy: Floats, vocabulary: int, ids: Ints, setting
         score = (load(scores, at, LANES) - top) * sharpness
         store(scores, at, score)
         tokens = load(ids, at, LANES) if len(ids) else lane_numbers() + at
-        store(noisy, at, score + gumbel_of(uniform_lanes(key, tokens)))
+        u = uniform_lanes(key, tokens)
+        # Few vectors have a token that can beat the likeliest, which no setting rules out. The others are
+        # spared two logarithms, unless they may hold a drafter's runners-up.
+        is_out = not len(ids) and max_lanes(maximum(score + _most_noise(u), -np.inf)) < LEAST_NOISE
+        store(noisy, at, splat(-np.inf, LANES) if is_out else score + gumbel_of(u))
     floor = -128.0  # The noise spans less than this, so nothing lower can win.
     if setting["min_p"] > 0:
         floor = min(np.float64(lane(log(splat(max(setting["min_p"], 1e-37), LANES)), 0)), -1e-30)

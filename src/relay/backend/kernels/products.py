@@ -40,6 +40,7 @@ from relay.backend.tiles.products import (
     HALF_OFFSET,
     HALF_STARTS,
     INPUT_BLOCK_BYTES,
+    LEAST_PAIR_ROWS,
     OFFSET,
     RUN_ROWS,
     SCALE,
@@ -51,7 +52,7 @@ MATRIX = np.dtype(
     [
         (name, "i8")
         for name in (
-            *("tile", "tile_rows", "panels", "outputs", "panel_bytes"),
+            *("tile", "pair_tile", "tile_rows", "panels", "outputs", "panel_bytes"),
             *("quantized", "rough", "rounder", "rounded_bytes", "biases"),
         )
     ]
@@ -62,8 +63,8 @@ ROUNDER_BITS = int(np.float32(ROUNDER).view(np.int32))
 SMALLEST_TOP_BITS = int(np.float32(1e-30).view(np.int32))
 CLAIMS, MAX_CLAIM_BYTES = 4, 2**21  # A thread claims this part of what is left of a stretch, up to that size.
 # Below this many multiply-adds, waking threads costs more than it saves.
-THREADED_PRODUCTS = 4_000_000
-THREADED_ROTATIONS = 16_384  # In floats.
+THREADED_PRODUCTS = 300_000
+THREADED_ROTATIONS = 4_096  # In floats.
 BAND_INPUTS = 600_000  # Rounded, they take half of a second-level cache of 1.25 MB.
 FETCH_ROWS = 16  # Fetching a weight from memory takes about as long as using it on this many rows.
 
@@ -192,11 +193,12 @@ def _multiply_panel(
     given: Inputs,
     routes: Routes,
     run: int,
-    number: int,
+    numbers: range,
     out: Floats,
     spill: Floats,
-) -> None:
-    index, column, panel, weights = _find_panel(matrices, routes.runs[run, 0], number)
+) -> int:
+    """The first of these panels, or the first two. Returns how many."""
+    index, column, panel, weights = _find_panel(matrices, routes.runs[run, 0], numbers.start)
     matrix, start, stop = matrices[index], routes.runs[run, 1], routes.runs[run, 2]
     x, rounded, rotated = given
     inputs = address(x, 0), x.strides[0], FLOAT_CHUNK * x.strides[1]
@@ -211,9 +213,29 @@ def _multiply_panel(
     biases, count = matrix["biases"] + before * PANEL * 4, stop - start
     target, at = (out, start * out.shape[1] + column) if room >= PANEL else (spill, 0)
     rows = address(routes.sources, start), count, address(target, at), target.strides[0]
-    call_tile(matrix["tile"], (weights, x.shape[1], *inputs, *rows, biases))
+    has_two = len(numbers) > 1 and (panel + 2) * PANEL <= matrix["outputs"]
+    is_pair = has_two and matrix["pair_tile"] != 0 and count >= LEAST_PAIR_ROWS
+    call_tile(
+        matrix["pair_tile"] if is_pair else matrix["tile"], (weights, x.shape[1], *inputs, *rows, biases)
+    )
     for spilled in range(count * room if room < PANEL else 0):
         out[start + spilled // room, column + spilled % room] = spill[spilled // room, spilled % room]
+    return 2 if is_pair else 1
+
+
+@inner
+def _multiply_claim(
+    matrices: Matrices, given: Inputs, routes: Routes, band: int, tickets: range, out: Floats, spill: Floats
+) -> None:
+    panels, ticket = _count_panels(matrices), tickets.start
+    while ticket < tickets.stop:
+        own, first = ticket // panels * band, ticket % panels
+        stop = min(first + 2, first + tickets.stop - ticket, panels)
+        for run in range(own, min(own + band, len(routes.runs))):
+            panel = first
+            while panel < stop:
+                panel += _multiply_panel(matrices, given, routes, run, range(panel, stop), out, spill)
+        ticket += stop - first
 
 
 @together
@@ -226,20 +248,17 @@ def _multiply_tasks(
     """
     spill, panels = np.empty((RUN_ROWS, PANEL), np.float32), _count_panels(matrices)
     total, longest = panels * -(-len(routes.runs) // band), MAX_CLAIM_BYTES // matrices[0]["panel_bytes"]
-    stretches = len(counters) - 1
+    stretches, least = len(counters) - 1, 1 + (matrices[0]["pair_tile"] != 0 and len(out) >= LEAST_PAIR_ROWS)
     arrival = take_ticket(counters[stretches])
     for turn in range(arrival, arrival + stretches):
         stretch = turn % stretches
         start, stop = total * stretch // stretches, total * (stretch + 1) // stretches
         reached = start + counters[stretch, 0]
         while reached < stop:
-            count = max(1, min(longest, (stop - reached) // CLAIMS))
+            count = max(1, min(longest, (stop - reached) // CLAIMS) // least) * least
             first = start + take_tickets(counters[stretch], count)
             reached = min(first + count, stop)
-            for ticket in range(first, reached):
-                own = ticket // panels * band
-                for run in range(own, min(own + band, len(routes.runs))):
-                    _multiply_panel(matrices, given, routes, run, ticket % panels, out, spill)
+            _multiply_claim(matrices, given, routes, band, range(first, reached), out, spill)
 
 
 @inner

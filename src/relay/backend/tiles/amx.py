@@ -76,4 +76,5 @@ def amx_tile(
             with left:
                 code.call(code.inttoptr(I64(plain.address), code.function.ftype.as_pointer()), arguments)
 
-    return plain._replace(address=compile_tile(emit, len(Call._fields), processor))
+    # It has no key, since it holds an address of this process.
+    return plain._replace(address=compile_tile(emit, len(Call._fields), processor, key=None))

@@ -66,12 +66,13 @@ def attention_tiles(
                     shape = size, min(queries * lanes // size, MAX_LANES)
                     emit(code, Head(number_bytes, head_width, value_width, *shape, *place), *rest)
 
-        return int(compile_tile(with_head, 4 + arguments, processor))
+        key = emit.__module__, emit.__name__, number_bytes, head_width, value_width
+        return int(compile_tile(with_head, 4 + arguments, processor, key))
 
     sizes = [2**power for power in range(queries.bit_length())]
     if number_bytes == 1:
         mixes = build(byte_attention.mix, 8, sizes), build(byte_attention.mix_path, 4, [1])
-        weigh = compile_tile(byte_attention.weigh, 7, processor)
+        weigh = compile_tile(byte_attention.weigh, 7, processor, key="weigh")
     else:
         mixes, weigh = (build(_mix, 6, sizes), build(_mix_path, 4, [1])), 0
     return AttentionTiles(build(_score, 7, sizes), *mixes, weigh, queries, is_whole, number_bytes)

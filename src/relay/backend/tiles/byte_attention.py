@@ -8,6 +8,7 @@ weights to a sum of 258, so AVX2 can add up a whole block in 16 bits. That bound
 """
 
 import functools
+import itertools
 from collections.abc import Callable
 
 from relay.backend.interface import PAGE_SLOTS
@@ -162,6 +163,11 @@ def mix(
     with code.loop(first_block, stop_block) as block:
         own_units = code.step(code.pointer(units), code.urem(block, I64(SEGMENT_BLOCKS)), 4)
         first_page = code.mul(block, I64(_PAGES))
+        # What is read next is asked for from the block's pages in turn, as in `Code.read_ahead`.
+        pages = (code.least(code.add(first_page, I64(page)), last_page) for page in range(_PAGES))
+        upcoming = [code.step(head.part(code, page, VALUES), next_bytes) for page in pages]
+        for each in upcoming:
+            code.prefetch(each, PAGE_SLOTS * head.width, VECTOR_BYTES)
         for first, columns in head.stripes(code):
             places = range(0, 4 * columns, VECTOR_BYTES)
             totals = [[code.variable(_INTS(0)) for _ in places] for _ in rows]
@@ -170,10 +176,14 @@ def mix(
                     code.step(head.part(code, code.least(each, last_page), VALUES), first, 4)
                     for each in (page, code.add(page, I64(_PAGES)))
                 )
-                code.prefetch(code.step(values, next_bytes), 4 * _LINES * head.width, VECTOR_BYTES)
+                done = code.add(
+                    code.mul(first, I64(PAGE_SLOTS)), code.mul(code.sub(page, first_page), I64(4 * columns))
+                )
+                wanted = (code.step(code.step(each, done), at) for at in places for each in upcoming)
                 for line in range(_LINES):
-                    for upcoming in (ahead, code.step(values, next_bytes)):
-                        code.prefetch(upcoming, 4 * line * head.width, 4 * columns)
+                    code.prefetch(ahead, 4 * line * head.width, 4 * columns)
+                    for each in itertools.islice(wanted, len(places)):
+                        code.prefetch(each, 0, VECTOR_BYTES)
                     stored = [code.read(values, 4 * line * head.width + at, _INTS) for at in places]
                     for row, own in zip(rows, totals, strict=True):
                         weights = code.read(code.step(row, page, PAGE_SLOTS), 4 * line, I32)

@@ -1,27 +1,39 @@
 """Turns a tile's LLVM IR into machine code, and has the few shorthands that tiles are written in."""
 
+import hashlib
 import platform
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
-from functools import partial
+from functools import cache, partial
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import llvmlite.binding as llvm
+import numba
 from llvmlite import ir
 from numba.core import cgutils
+from numba.core.caching import FunctionCache
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import cpu_target
 from numpy._core._multiarray_umath import __cpu_features__  # type: ignore[import-not-found]
 
+from relay.backend import formats, interface
 from relay.backend.formats import HALF_POWER
+from relay.model import stored
+from relay.model.disk_cache import read_checked, write_checked
 
 Value = Any  # Of the program being generated.
 
 I8, I16, I32, I64 = map(ir.IntType, (8, 16, 32, 64))
 F32, Vector = ir.FloatType(), ir.VectorType
-CACHE_LINE_BYTES = 64
+CACHE_LINE_BYTES, SMALL_PAGE_BYTES = 64, 4096
 
 _engines: list[Any] = []  # They own the code.
+# All that a tile's code depends on, but for its key and its processor.
+_OWN_SOURCES = sorted(Path(__file__).parent.glob("*.py"))
+_SOURCES = _OWN_SOURCES + [Path(file) for file in (formats.__file__, interface.__file__, stored.__file__)]
+_DIGEST = hashlib.sha256(b"".join(map(Path.read_bytes, _SOURCES))).hexdigest()
+_VERSION = _DIGEST, numba.__version__, llvm.llvm_version_info, llvm.get_process_triple()
 
 
 class Processor(NamedTuple):
@@ -36,6 +48,11 @@ class Processor(NamedTuple):
     def adds_in_16_bits(self) -> bool:
         """AVX2 does. Other processors sum bytes' products straight into 32 bits."""
         return self.has("avx2") and not self.has("avx512vnni") and not self.amx
+
+    @property
+    def pages_read_ahead(self) -> int:
+        """See `Code.read_ahead`. An Ice Lake read a fifth faster from four, and a Zen 3 no faster."""
+        return 4 if self.has("avx2") and not self.name.startswith("znver") else 1
 
     def has(self, feature: str) -> bool:
         return f"+{feature}" in self.features.split(",")
@@ -96,11 +113,22 @@ class Code(ir.IRBuilder):  # type: ignore[misc]
             self.intrinsic("prefetch.p0", ir.VoidType(), self.step(pointer, line), I32(0), I32(3), I32(1))
 
     def read_ahead(self, ahead: Value, size_bytes: Value) -> None:
-        """Prefetch this much from the pointer in a variable, and move it on."""
-        start = self.read(ahead, 0, I8.as_pointer())
-        with self.loop(0, size_bytes, CACHE_LINE_BYTES) as offset:
-            self.prefetch(self.step(start, offset), 0, CACHE_LINE_BYTES)
-        self.write(ahead, 0, self.step(start, size_bytes))
+        """Move the pointer in a variable on by this much. What it passes has been prefetched by then.
+
+        Lines are taken from several pages in turn. The processor's own prefetcher follows each page, and
+        so more lines are on their way than ours alone can have (journal/small-steps.md).
+        """
+        start, pages = self.read(ahead, 0, I8.as_pointer()), self.processor.pages_read_ahead
+        stop, turn_bytes = self.step(start, size_bytes), pages * CACHE_LINE_BYTES
+        lead_bytes = max(pages - 1, 1) * SMALL_PAGE_BYTES
+        first, last = (self.ptrtoint(self.step(end, lead_bytes), I64) for end in (start, stop))
+        whole_turns = I64(-turn_bytes)
+        with self.loop(self.and_(first, whole_turns), self.and_(last, whole_turns), turn_bytes) as at:
+            within = self.urem(at, I64(pages * SMALL_PAGE_BYTES))
+            line = self.step(self.pointer(self.sub(at, within)), self.udiv(within, I64(pages)))
+            for page in range(pages):
+                self.prefetch(line, page * SMALL_PAGE_BYTES, CACHE_LINE_BYTES)
+        self.write(ahead, 0, stop)
 
     def splat(self, scalar: Value, lanes: int) -> Value:
         first = self.insert_element(Vector(scalar.type, lanes)(ir.Undefined), scalar, I32(0))
@@ -177,8 +205,32 @@ def _integer(number: Value | int) -> Value:
 
 
 @global_compiler_lock  # type: ignore[untyped-decorator]
-def compile_tile(emit: Callable[..., None], arguments: int, processor: Processor) -> int:
-    """The address of a function of 64-bit integers, whose body is `emit(code, *those)`."""
+def compile_tile(emit: Callable[..., None], arguments: int, processor: Processor, key: object) -> int:
+    """The address of a function of 64-bit integers, whose body is `emit(code, *those)`.
+
+    The code is kept on disk under `key`, which must name `emit` and all that it was made from. With None it
+    is not kept.
+    """
+    target = llvm.Target.from_triple(llvm.get_process_triple())
+    machine = target.create_target_machine(processor.name, processor.features, opt=2, jit=True)
+    file = _folder() / f"{hashlib.sha256(repr((_VERSION, processor, key)).encode()).hexdigest()[:32]}.tile"
+    if not (machine_code := read_checked(file)):
+        machine_code = _machine_code(emit, arguments, processor, machine)
+        if key:
+            write_checked(file, machine_code)
+    _engines.append(engine := llvm.create_mcjit_compiler(llvm.parse_assembly(""), machine))
+    engine.add_object_file(llvm.ObjectFileRef.from_data(machine_code))
+    engine.finalize_object()
+    return int(engine.get_function_address("tile"))
+
+
+@cache
+def _folder() -> Path:
+    """The one that Numba would choose, so that tiles are kept as kernels are."""
+    return Path(FunctionCache(_machine_code).cache_path)
+
+
+def _machine_code(emit: Callable[..., None], arguments: int, processor: Processor, machine: Any) -> bytes:
     module = ir.Module()
     module.triple = llvm.get_process_triple()
     function = ir.Function(module, ir.FunctionType(ir.VoidType(), [I64] * arguments), "tile")
@@ -186,8 +238,6 @@ def compile_tile(emit: Callable[..., None], arguments: int, processor: Processor
     code.processor = processor
     emit(code, *function.args)
     code.ret_void()
-    target = llvm.Target.from_triple(module.triple)
-    machine = target.create_target_machine(processor.name, processor.features, opt=2, jit=True)
     parsed = llvm.parse_assembly(str(module))
     parsed.data_layout = str(machine.target_data)
     # Tiles are written as they should run. LLVM's full pipeline would take longer, and unroll them.
@@ -197,6 +247,4 @@ def compile_tile(emit: Callable[..., None], arguments: int, processor: Processor
     passes.add_instruction_combine_pass()
     passes.add_loop_rotate_pass()
     passes.run(parsed, llvm.create_pass_builder(machine, llvm.create_pipeline_tuning_options()))
-    _engines.append(llvm.create_mcjit_compiler(parsed, machine))
-    _engines[-1].finalize_object()
-    return int(_engines[-1].get_function_address("tile"))
+    return bytes(machine.emit_object(parsed))

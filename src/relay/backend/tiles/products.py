@@ -19,6 +19,7 @@ from relay.backend.tiles.compiler import (
     I16,
     I32,
     I64,
+    SMALL_PAGE_BYTES,
     Code,
     Processor,
     Value,
@@ -37,7 +38,7 @@ OFFSET, HALF_OFFSET = 128, 32  # Those of Q8_0 and Q6_K, whose tiles can then us
 
 FLOAT_CHUNK = 128  # In inputs.
 RUN_ROWS = 96  # Their inputs stay in a core's cache while the panels stream past.
-READ_AHEAD_BYTES = 4096  # Beyond the next chunk.
+LEAST_PAIR_ROWS = 9
 
 _WHOLE = 2**16
 _OUTPUTS, _VECTOR_BYTES = Vector(F32, PANEL), 4 * PANEL
@@ -55,6 +56,7 @@ class Tile(NamedTuple):
     rows: int  # How many it has in registers at once.
     is_rough: bool = False  # Its inputs must be rounded for `Avx2WrappingDot`.
     rounder: int = 0  # For `INT8`: see `rotation.rounder`.
+    pair: int = 0  # A faster one, if any, for a panel and the next. It needs `LEAST_PAIR_ROWS`.
 
 
 class Call(NamedTuple):
@@ -113,7 +115,8 @@ def product_tile(kind: str, processor: Processor) -> Tile:
         _multiply(code, kind, shape, Call(*arguments))
         add_biases(code, Call(*arguments))
 
-    return Tile(compile_tile(emit, len(Call._fields), processor), shape.rows, _is_rough(processor))
+    address = compile_tile(emit, len(Call._fields), processor, key=("product", kind, shape))
+    return Tile(address, shape.rows, _is_rough(processor))
 
 
 def _is_rough(processor: Processor) -> bool:
@@ -145,7 +148,7 @@ def _multiply(code: Code, kind: str, shape: _Shape, call: Call) -> None:
     with code.loop(0, call.inputs, length) as start:
         number, left = code.udiv(start, I64(length)), code.sub(call.inputs, start)
         weights = code.step(code.pointer(call.panel), number, chunk_bytes)
-        ahead = code.variable(code.step(weights, chunk_bytes + READ_AHEAD_BYTES))
+        ahead = code.variable(code.step(weights, chunk_bytes))
         chunk = _Chunk(kind, shape, weights, code.least(left, I64(length)), unpacked, row_share, ahead)
         x = code.step(code.pointer(call.x), number, call.x_chunk_bytes)
         # Sums start from zero, are carried from chunk to chunk, and end in the output.
@@ -200,18 +203,19 @@ def _reading_ahead(code: Code, chunk: _Chunk, this: _Pass, inputs: int, size_byt
     with code.loop(0, code.udiv(chunk.inputs, I64(inputs))) as index:
         if size_bytes <= 2 * CACHE_LINE_BYTES:  # A loop would cost more than asking twice.
             start = code.read(chunk.ahead, 0, I8.as_pointer())
-            code.prefetch(start, 0, size_bytes * this.lanes // PANEL)
+            code.prefetch(start, SMALL_PAGE_BYTES, size_bytes * this.lanes // PANEL)
             code.write(chunk.ahead, 0, code.step(start, share_bytes))
         else:
             code.read_ahead(chunk.ahead, share_bytes)
         yield index
 
 
-def add_biases(code: Code, call: Call) -> None:
+def add_biases(code: Code, call: Call, panels: int = 1) -> None:
+    outputs = Vector(F32, panels * PANEL)
     with code.if_then(code.icmp_signed("!=", call.biases, I64(0))), code.loop(0, call.rows) as row:
         own = code.step(code.pointer(call.out), row, call.out_row_bytes)
-        biases = code.read(code.pointer(call.biases), 0, _OUTPUTS)
-        code.write(own, 0, code.fadd(code.read(own, 0, _OUTPUTS), biases))
+        biases = code.read(code.pointer(call.biases), 0, outputs)
+        code.write(own, 0, code.fadd(code.read(own, 0, outputs), biases))
 
 
 def _floats(code: Code, chunk: _Chunk, this: _Pass) -> None:

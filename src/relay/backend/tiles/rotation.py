@@ -71,7 +71,7 @@ def rounder(processor: Processor, *, of_weights: bool = False) -> int:
             # Each of the two rotations makes a vector longer by the root of the piece. Weights undo both.
             code.write(to, SCALE, code.fdiv(scale, code.sitofp(piece, F32)) if of_weights else scale)
 
-    address: int = compile_tile(emit, 4, processor)
+    address: int = compile_tile(emit, 4, processor, key=("rounder", of_weights))
     return address
 
 

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from email.utils import parsedate_to_datetime
+from functools import partial
 from typing import TypeVar
 
 import httpx
@@ -18,6 +19,7 @@ from relay.cluster.joining.messages import ClusterUpdate
 from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN, Protocols
 from relay.errors import UserError
 from relay.transport.http_client import AsyncClient
+from relay.transport.posts import Posts
 from relay.transport.tls import Credentials
 
 TIMEOUT_S = 5.0
@@ -34,7 +36,11 @@ class NoAnswerError(Exception):
     """The gateway cannot be reached, or cannot help just now. Another may, or it may later."""
 
 
-class NotFoundError(NoAnswerError):
+class CannotHelpError(NoAnswerError):
+    """It was reached, and has said why not."""
+
+
+class NotFoundError(CannotHelpError):
     """The gateway has no such thing."""
 
 
@@ -56,21 +62,20 @@ class ControlServers:
         self._calls: Counter[bytes] = Counter()  # Those under way, by certificate.
         self._lock = threading.Lock()
         self._failed_s: dict[str, float] = {}  # When each last did. The latest to fail is asked last.
+        self._posts = Posts(partial(asyncio.to_thread, self._context), {PROTOCOLS_HEADER: str(SPOKEN)})
 
     def ask(self, address: str, path: str, reply: type[Reply], request: object = None) -> Reply:
         content = self.send(address, path, None if request is None else msgspec.json.encode(request))
         return _decoded(address, content, reply)
 
-    async def ask_at_length(self, address: str, path: str, reply: type[Reply], request: object) -> Reply:
-        """It waits for the reply until it is cancelled, which a call in a thread cannot be."""
-        timeout, headers = (
-            httpx.Timeout(self._timeout_s, read=None, write=None),
-            {PROTOCOLS_HEADER: str(SPOKEN)},
-        )
+    async def ask_at_length(
+        self, address: str, path: str, reply: type[Reply], request: object, silent_s: float | None = None
+    ) -> Reply:
+        """It waits as `Posts.post` does. Unlike a call in a thread, it can be cancelled."""
+        body = msgspec.json.encode(request)
         with _calling(address):
-            context = await asyncio.to_thread(self._context)
-            async with AsyncClient(verify=context, timeout=timeout, headers=headers, trust_env=False) as http:
-                response = await http.post(f"https://{address}/{path}", content=msgspec.json.encode(request))
+            status, headers, content = await self._posts.post(address, path, body, silent_s)
+        response = httpx.Response(status, headers=headers, content=content)
         return _decoded(address, _content_of(address, response), reply)
 
     def ask_any(
@@ -94,6 +99,7 @@ class ControlServers:
         return _content_of(address, response)
 
     def close(self) -> None:
+        self._posts.close()
         for client in list(self._clients.values()):
             client.close()
 
@@ -204,7 +210,7 @@ def _content_of(address: str, response: httpx.Response) -> bytes:
     if is_other_version(response):
         raise OtherVersionError(OTHER_VERSION.format(address))
     if not response.is_success:
-        kind = NotFoundError if response.status_code == httpx.codes.NOT_FOUND else NoAnswerError
+        kind = NotFoundError if response.status_code == httpx.codes.NOT_FOUND else CannotHelpError
         raise kind(f"{address}: {_reason_in(response)}")
     return response.content
 

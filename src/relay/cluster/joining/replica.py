@@ -6,18 +6,19 @@ and mends a damaged disk. Nothing is written before it has been checked.
 """
 
 import io
+import math
 import mmap
 import os
 import shutil
 import sys
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import quote
 
 import msgspec
@@ -29,8 +30,8 @@ from relay.cluster.joining.manifest import File, Piece, Progress
 from relay.cluster.joining.messages import ClusterSpec
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint, CheckpointError, open_checkpoint
-from relay.model.gguf_file import supplement_of
-from relay.model.missing_fields import MissingFieldsError
+from relay.model.gguf.file import supplement_of
+from relay.model.gguf.missing_fields import MissingFieldsError
 from relay.model.stored import Extent
 from relay.options import ServingOptions, listed
 from relay.transport.tls import Credentials
@@ -39,17 +40,25 @@ CONNECTIONS = 4
 MAX_BAD_COPIES = 3  # Of one piece, besides one for each gateway.
 RETRY_S = 1.0
 GIVE_UP_S = 300.0  # Without any gateway answering.
-LOG_EVERY_S = 0.25
+DETOUR_S = 60.0  # Then the gateways are tried again.
+LOG_EVERY_S = LOOK_EVERY_S = 0.25
 SPEC_HEADER = "Relay-Spec"  # Two specs may each have a file of one name.
 INTERRUPTED = "the transfer was interrupted"
 
 log = structlog.get_logger()
 
 Named = tuple[str, Piece]  # A piece, and its file's name.
+Detour = Callable[[str, Piece], bytes]  # Another way to a sound piece. Raises NoAnswerError.
+_DETOUR = "another worker"  # In place of a gateway's address.
+_Result = TypeVar("_Result")
 
 
 class NoSoundCopyError(UserError):
     """The gateways that answer have lost a file, or have another in its place."""
+
+
+class UnwantedError(UserError):
+    """Nobody waits for what was being fetched any more."""
 
 
 class CannotWriteError(UserError):
@@ -118,12 +127,19 @@ class Fetcher:
     """Fills in a replica from whichever gateways answer. Every method blocks, and raises UserError."""
 
     def __init__(
-        self, replica: Replica, control_servers: ControlServers, gateways: Callable[[], Sequence[str]]
+        self,
+        replica: Replica,
+        control_servers: ControlServers,
+        gateways: Callable[[], Sequence[str]],
+        detour: Detour | None = None,
+        is_unwanted: Callable[[], bool] = lambda: False,
     ) -> None:
+        self._detour, self._is_unwanted, self._unwanted_s = detour, is_unwanted, -math.inf
         self._replica, self._control_servers, self._gateways = replica, control_servers, gateways
         self._supplied: set[Named] = set()
         self._source: str | None = None  # The gateway that is answering.
         self._failed_s: dict[str, float] = {}  # When each last did.
+        self._silent_s: dict[str, float] = {}  # Likewise, by giving no answer.
         self._choosing = threading.Lock()
         self.cancelled = False
 
@@ -162,10 +178,32 @@ class Fetcher:
         if self._has(extent):
             return extent.open()
         stream = io.BytesIO()
-        with ThreadPoolExecutor(CONNECTIONS) as threads:
-            stream.writelines(threads.map(self._content, self._pieces([extent])))
+        stream.writelines(self._side_by_side(self._content, self._pieces([extent])))
         stream.seek(0)
         return stream
+
+    def pass_on(self, name: str, start: int) -> bytes:
+        """A piece for another worker, from our disk or by one call. Nothing if that fails, and no error."""
+        file = self._replica.spec.files.get(name)
+        for piece in (each for each in (file.pieces if file else ()) if each.start == start):
+            with suppress(NoAnswerError, UserError, OSError):
+                content = piece.read(self._replica.path(name))
+                return content if piece.matches(content) else self._ask(self._choose_source(), name, piece)
+        return b""
+
+    def _side_by_side(self, work: Callable[[Named], _Result], pieces: Sequence[Named]) -> Iterator[_Result]:
+        """A piece may take minutes, so those under way are not waited for once they are unwanted."""
+        threads, is_wanted = ThreadPoolExecutor(CONNECTIONS), True
+        try:
+            for result in [threads.submit(work, each) for each in pieces]:
+                while (is_wanted := not self._is_unwanted()) and not wait([result], LOOK_EVERY_S).done:
+                    pass
+                if not is_wanted:
+                    self._unwanted_s = time.monotonic()
+                    raise UnwantedError(INTERRUPTED)
+                yield result.result()
+        finally:
+            threads.shutdown(wait=is_wanted, cancel_futures=True)
 
     def _has(self, extent: Extent) -> bool:
         return self._supplied.issuperset(self._pieces([extent]))
@@ -201,10 +239,9 @@ class Fetcher:
 
     def _fill(self, pieces: Sequence[Named], path_of: Callable[[str], Path], progress: Progress) -> None:
         done_bytes, all_bytes = 0, sum(piece.size_bytes for _, piece in pieces)
-        with ThreadPoolExecutor(CONNECTIONS) as threads:
-            for size_bytes in threads.map(partial(self._ensure, path_of), pieces):
-                done_bytes += size_bytes
-                progress(done_bytes, all_bytes)
+        for size_bytes in self._side_by_side(partial(self._ensure, path_of), pieces):
+            done_bytes += size_bytes
+            progress(done_bytes, all_bytes)
 
     def _ensure(self, path_of: Callable[[str], Path], named: Named) -> int:
         name, piece = named
@@ -218,18 +255,13 @@ class Fetcher:
         return piece.size_bytes
 
     def _download(self, name: str, piece: Piece) -> bytes:
-        deadline_s, bad_copies = time.monotonic() + GIVE_UP_S, 0
-        wanted = {"Range": f"bytes={piece.start}-{piece.stop - 1}", SPEC_HEADER: self._replica.spec.id}
-        while not self.cancelled:
+        began_s, bad_copies = time.monotonic(), 0
+        while not self.cancelled and self._unwanted_s < began_s:
             gateways, address = self._gateways(), self._choose_source()
             try:
-                content = b""
-                with suppress(NotFoundError):
-                    content = self._control_servers.send(address, f"files/{quote(name)}", headers=wanted)
-                if content and content.count(0) == len(content) and not piece.matches(content):
-                    raise NoAnswerError(f"{address} is still fetching it too")
+                content = self._ask(address, name, piece)
             except NoAnswerError as error:
-                if time.monotonic() > deadline_s:
+                if address != _DETOUR and time.monotonic() > began_s + GIVE_UP_S:
                     raise UserError(f"no gateway has sent {name} for {GIVE_UP_S:g} s ({error})") from None
                 time.sleep(RETRY_S)
             else:
@@ -240,13 +272,39 @@ class Fetcher:
                         f"{name} is corrupted: bytes {piece.start} to {piece.stop} from {address} fail their "
                         "checksum, and were not kept. Restore the file on that machine"
                     )
-            self._failed_s[address] = time.monotonic()
-            self._source = None if self._source == address else self._source
+                self._on_failure(address)
         raise UserError(INTERRUPTED)
+
+    def _ask(self, address: str, name: str, piece: Piece) -> bytes:
+        wanted = {"Range": f"bytes={piece.start}-{piece.stop - 1}", SPEC_HEADER: self._replica.spec.id}
+        try:
+            if self._detour and address == _DETOUR:
+                return self._detour(name, piece)
+            content = self._control_servers.send(address, f"files/{quote(name)}", headers=wanted)
+            if content and content.count(0) == len(content) and not piece.matches(content):
+                raise NoAnswerError(f"{address} is still fetching it too")
+        except NotFoundError:
+            return b""
+        except NoAnswerError:
+            self._on_failure(address)
+            self._silent_s[address] = time.monotonic()
+            raise
+        return content
+
+    def _on_failure(self, address: str) -> None:
+        self._failed_s[address] = time.monotonic()
+        self._source = None if self._source == address else self._source
+
+    def _is_cut_off(self) -> bool:
+        """Whether every gateway has been silent since the detour last was."""
+        since_s = max(time.monotonic() - DETOUR_S, self._silent_s.get(_DETOUR, -math.inf))
+        return all(self._silent_s.get(each, -math.inf) > since_s for each in self._gateways())
 
     def _choose_source(self) -> str:
         """A piece may take long on any link, so it is a small call that tells which gateways are alive."""
         with self._choosing:
+            if self._detour and self._is_cut_off():
+                return _DETOUR
             if not (source := self._source):
                 gateways = sorted(self._gateways(), key=lambda each: self._failed_s.get(each, 0))
                 alive = gateways[1:] and first_to_answer(gateways, self._greet)
@@ -257,15 +315,23 @@ class Fetcher:
         self._control_servers.send(address, "update")
 
 
-def open_replica(path: Path, credentials: Credentials | None = None) -> Checkpoint:
+def fetcher_of(path: Path, credentials: Credentials) -> Fetcher:
+    return Fetcher(Replica.load(path), ControlServers(credentials), credentials.gateways)
+
+
+def open_replica(
+    path: Path,
+    credentials: Credentials | None = None,
+    detour: Detour | None = None,
+    is_unwanted: Callable[[], bool] = lambda: False,
+) -> Checkpoint:
     """With a worker's `credentials`, tensors that are not there yet are fetched before they are read."""
     replica = Replica.load(path)
     checkpoint = replica.open()
     if credentials and not replica.is_whole:
         # One of its own for prefetching, which must not hold up a load, nor mislead it as to what is there.
-        fetcher, ahead = (
-            Fetcher(replica, ControlServers(credentials), credentials.gateways) for _ in range(2)
-        )
+        ahead = Fetcher(replica, ControlServers(credentials), credentials.gateways, detour)
+        fetcher = Fetcher(replica, ControlServers(credentials), credentials.gateways, detour, is_unwanted)
         checkpoint.supply = lambda extents: fetcher.supply_if_room(extents, _LoggedProgress())
         checkpoint.open_extent, checkpoint.release = fetcher.open, fetcher.release
         checkpoint.prefetch = lambda extents: ahead.supply_if_room(extents, lambda *_: None)

@@ -25,7 +25,7 @@ class Detours:
 
     def observe(self, view: View, now_s: float) -> None:
         links = ((name, link) for name, member in view.members.items() for link in member.forwarded)
-        found = {Pair((name, link.to.name)): link.round_trip_ms for name, link in links}
+        found = {Pair((name, link.to.name)): link.round_trip_ms for name, link in links if link.is_detour}
         self._lasting.observe(found, now_s)
         seen_s = self._seen_s | dict.fromkeys(found, now_s)
         self._seen_s = {pair: at_s for pair, at_s in seen_s.items() if now_s - at_s < LONGEST_BAN_S}

@@ -13,6 +13,7 @@ from relay.control.planner.decision import Decision
 from relay.control.planner.forming import form_ring
 from relay.control.planner.handover import hand_over, lacks_a_worker
 from relay.control.planner.liveness import Liveness
+from relay.control.planner.regrouping import Regrouper
 from relay.control.planner.repair import (
     is_booting,
     is_broken,
@@ -27,6 +28,7 @@ from relay.control.planner.rest import Rest
 from relay.control.planner.settings import Settings
 from relay.control.planner.shortening import shorten_rings
 from relay.control.planner.spares import introduce_spares
+from relay.control.planner.stopgaps import Stopgaps, should_give_way
 from relay.control.planner.twins import (
     form_twins,
     introduce_twins,
@@ -48,7 +50,7 @@ class Planner:
         self._draining = Stopwatch[int]()
         self._lacking = Stopwatch[int]()
         self._absences, self._resizer = Absences(settings.timing), Resizer()
-        self._rest = Rest()
+        self._rest, self._stopgaps, self._regrouper = Rest(), Stopgaps(), Regrouper()
 
     def decide(self, view: View, seen: Observation, now_s: float, removed: Container[str] = ()) -> list[Plan]:
         """The plans that should change, to be committed together. Call on every view, and as time passes.
@@ -71,7 +73,9 @@ class Planner:
             if not is_one_moving:  # As a twin, the spares that it is to move to would be out of reach.
                 twin_with_spares(decision)
             part_twins(decision, self._beyond_repair.past(self.settings.timing.retry_s))
+            self._stopgaps.form(decision, now_s)
         introduce_twins(decision)
+        self._regrouper.regroup(decision, now_s)
         introduce_spares(decision)
         if changes := decision.changes():
             self._rest.end()
@@ -142,6 +146,7 @@ class Planner:
             draining_for_s = self._draining.seconds.get(decision.plans[ring].generation, 0)
             if ring in wanted:
                 draining = hand_over(decision, ring, draining_for_s, awaited)
+                draining = draining or should_give_way(decision, decision.plans[ring])
                 decision.put(replace(decision.plans[ring], draining=draining))
             elif draining_for_s >= self.settings.timing.drain_s or is_broken(decision, ring):
                 decision.dissolve(ring)

@@ -1,5 +1,6 @@
 """Replaces the lost workers of a ring. The layers are split again only if nothing else will make it whole."""
 
+import math
 from collections.abc import Container, Sequence
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from relay.control.planner.sizing import (
 from relay.store.copies import Backup
 
 GAP_BOUND_S = 20.0  # Between a stream's tokens, when a machine is lost and there is no spare.
-RECOVERY_OVERHEAD = 1.5  # Over the rows' own time: steps, an uneven split, and the streams that are back.
+LIGHT_WORK_S = 5.0  # Streams that are computed again in this long keep that bound after the whole wait.
 
 
 def is_broken(decision: Decision, ring: int) -> bool:
@@ -66,17 +67,24 @@ def merge(decision: Decision, beyond_repair: Sequence[int]) -> None:
 def patience_s(decision: Decision, plan: Plan) -> float:
     """How long a ring that no spare can fix waits for its own machines, before it is split again.
 
-    One that comes back saves two splits. So the wait is cut short only as far as keeps the streams' gap
-    within its bound, and only if that can be done.
+    One that comes back saves two splits, so the wait is cut short only where that decides whether the
+    streams' gap keeps its bound. Even then a silence may be a short pause. A closed link is none.
     """
     seen, timing = decision.liveness.seen, decision.settings.timing
-    pages = max(seen.backups.get(spec.worker, Backup()).pages for spec in plan.stages)
-    row_s = sum(spec.cost.row_s for spec in plan.stages) / max(len(plan.stages) - 1, 1)
-    left_s = GAP_BOUND_S - timing.suspect_s - RECOVERY_OVERHEAD * pages * PAGE_SLOTS * row_s
-    is_another_serving = any(map(seen.is_answering, decision.plans.values()))
-    if is_another_serving or left_s < -timing.confirm_s:
+    is_decisive = LIGHT_WORK_S < _recomputing_s(decision, plan) <= GAP_BOUND_S
+    if not is_decisive or any(map(seen.is_answering, decision.plans.values())):
         return timing.distrust_s
-    return min(max(left_s, timing.confirm_s), timing.distrust_s)
+    lost = (spec.worker for spec in plan.stages if decision.liveness.is_lost(spec.worker))
+    return 0 if all(peer in seen.unmet for peer in lost) else timing.confirm_s
+
+
+def _recomputing_s(decision: Decision, plan: Plan) -> float:
+    """How long the longest stage of an even split among its survivors would take over the streams' rows."""
+    liveness, layers = decision.liveness, decision.settings.layers
+    pages = max(liveness.seen.backups.get(spec.worker, Backup()).pages for spec in plan.stages)
+    survivors = sum(not liveness.is_lost(spec.worker) for spec in plan.stages)
+    longest_share = math.ceil(layers / max(survivors, 1)) / layers
+    return pages * PAGE_SLOTS * longest_share * sum(spec.cost.row_s for spec in plan.stages)
 
 
 def is_booting(decision: Decision, plan: Plan, removed: Container[str]) -> bool:
@@ -108,7 +116,8 @@ def reshape(decision: Decision, beyond_repair: Sequence[int]) -> None:
             for donor in donors:
                 still.remove(donor)
                 decision.dissolve(donor)
-            decision.put(plan)
+            old = decision.plans[ring]  # A stopgap stays one, or it would grow into a ring with no twin.
+            decision.put(replace(plan, may_part=old.may_part and decision.is_short(old)))
 
 
 def _heard(decision: Decision, ring: int) -> list[Member]:

@@ -39,6 +39,8 @@ class Resizer:
 
     def _is_due(self, decision: Decision, plan: Plan, split: Split, absences: Absences) -> bool:
         named_s, own = self._named.seconds.get(split, 0), {spec.worker for spec in plan.stages}
+        if named_s >= decision.settings.timing.confirm_s and _is_still_loading(decision, plan):
+            return all(spec.worker in own or _has_its_layers(decision, spec) for spec in split.stages)
         is_urgent = is_room_wanted(decision) and split.capacity_pages > plan.capacity_pages
         return (
             decision.liveness.seen.is_answering(plan)
@@ -58,7 +60,7 @@ def can_do_without(worker: Member, view: View, settings: Settings) -> bool:
 
 
 def _better_split(decision: Decision, plan: Plan, absences: Absences, detours: Detours) -> Plan | None:
-    if plan.twin is not None or lacks_a_worker(decision, plan):
+    if plan.twin is not None or plan.may_part or lacks_a_worker(decision, plan):
         return None
     members = [(spec, decision.liveness.member(spec.worker)) for spec in plan.stages]
     staying = [member for _, member in members if member and not member.draining]
@@ -84,6 +86,13 @@ def _newcomers(decision: Decision, plan: Plan, absences: Absences) -> Iterator[l
         free = [each for each in free if absences.is_nearly_steady(each.peer)]
     yield [each for each in free if each.failed_layer is None]
     yield free
+
+
+def _is_still_loading(decision: Decision, plan: Plan) -> bool:
+    """Such a ring loses nothing by growing back at once, and its stages have their old layers."""
+    members = filter(None, (decision.liveness.member(spec.worker) for spec in plan.stages))
+    is_down = decision.is_short(plan) and not decision.liveness.seen.is_answering(plan)
+    return is_down and any(member.loading for member in members)
 
 
 def _has_its_layers(decision: Decision, spec: StageSpec) -> bool:

@@ -15,7 +15,7 @@ class Rest:
         self._since_s = self._until_s = 0.0
 
     def lasts(self, view: View, seen: Observation, now_s: float) -> bool:
-        known = view, seen.idle, seen.stragglers, set(seen.unheard_s)
+        known = view, seen.idle, seen.crowded, seen.stragglers, set(seen.unheard_s)
         if known != self._known or not _is_sound(view, seen):
             self._known, self._since_s = known, now_s
         elif now_s < self._until_s:

@@ -2,7 +2,8 @@
 
 Rings 0 and 1 are twins, as are 2 and 3, and so on. Both serve: neither is a passive standby.
 `--standby` asks for twins. Without it, one ring or three whose every stage has a spare make those a twin,
-since they then serve too. Should either twin lose a worker for good, the rest of it are spares again.
+since they then serve too. Should either twin lose a worker for good, the rest of it are spares again,
+or else one of the `stopgaps`.
 """
 
 from collections.abc import Container, Mapping
@@ -16,7 +17,6 @@ from relay.control.planner.forming import AWAIT_SITES_S
 from relay.control.planner.handover import is_as_large, is_settled
 from relay.control.planner.repair import is_ready
 from relay.control.planner.sizing import (
-    CLEARLY_SLOWER,
     affordable_pages,
     can_hold,
     first_that_leaves_enough,
@@ -24,6 +24,7 @@ from relay.control.planner.sizing import (
     spec_for,
 )
 from relay.placement.states import State
+from relay.placement.stragglers import SLOW_RATIO
 
 # Twins keep each other's pages, which halves their caches. Beside more rings, one more gains too little.
 MOST_PAIRED_RINGS = 3
@@ -50,10 +51,17 @@ def twin_with_spares(decision: Decision) -> None:
             decision.put(replace(each, may_part=True))
 
 
+def is_at_rest(decision: Decision, plan: Plan) -> bool:
+    """Whether it is whole, at home and answering, with no change on its way."""
+    is_home = all(spec.worker.site == spec.home and not spec.successor for spec in plan.stages)
+    return (
+        is_home and not (decision.is_short(plan) or plan.next) and decision.liveness.seen.is_answering(plan)
+    )
+
+
 def _may_pair(decision: Decision, plan: Plan) -> bool:
     """Whether it is at rest, and the ring that would be its twin, if there is one, could stand in for it."""
-    is_at_rest = all(spec.worker.site == spec.home and not spec.successor for spec in plan.stages)
-    if decision.is_short(plan) or plan.next or not (is_at_rest and decision.liveness.seen.is_answering(plan)):
+    if not is_at_rest(decision, plan):
         return False
     if twin_of(plan.ring) not in decision.rings:
         return True
@@ -66,10 +74,14 @@ def _may_pair(decision: Decision, plan: Plan) -> bool:
 
 
 def _is_as_good(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
-    """Twins share streams evenly, so a slower or smaller one would make half of them worse off."""
+    return is_ready(spare, spec) and could_stand_in(decision, spare, plan, spec)
+
+
+def could_stand_in(decision: Decision, spare: Member, plan: Plan, spec: StageSpec) -> bool:
+    """Twins share streams by their speeds, so it may be slower. But one day it must carry them all."""
     own = decision.liveness.member(spec.worker)
-    is_as_quick = own is not None and spare.rated_layer_s <= CLEARLY_SLOWER * own.rated_layer_s
-    return is_as_quick and is_ready(spare, spec) and is_as_large(decision, spare, plan, spec)
+    is_quick_enough = own is not None and spare.rated_layer_s <= SLOW_RATIO * own.rated_layer_s
+    return is_quick_enough and is_as_large(decision, spare, plan, spec)
 
 
 def release_unstarted_twin(decision: Decision, ring: int) -> None:
@@ -101,8 +113,9 @@ def introduce_twins(decision: Decision) -> None:
         alike = twin and is_wanted and [s.layers for s in twin.stages] == [s.layers for s in plan.stages]
         peers = [spec.worker for spec in twin.stages] if twin and alike else [None] * len(plan.stages)
         specs = (replace(spec, twin=peer) for spec, peer in zip(plan.stages, peers, strict=True))
+        may_part = plan.may_part and bool(alike or (twin and twin.stages and decision.is_short(plan)))
         if not decision.is_full:
-            decision.put(replace(plan, stages=tuple(specs), may_part=plan.may_part and bool(alike)))
+            decision.put(replace(plan, stages=tuple(specs), may_part=may_part))
 
 
 def _form_twin(decision: Decision, plan: Plan) -> None:

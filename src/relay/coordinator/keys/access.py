@@ -7,6 +7,7 @@ import asyncio
 import itertools
 import time
 from collections.abc import Callable
+from typing import TypeVar
 
 import httpx
 import msgspec
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 
 from relay.accounts.limiter import Call, Ruling
 from relay.accounts.pages import UsageLogs
-from relay.cluster.joining.client import OTHER_VERSION, is_other_version
+from relay.cluster.joining.client import ControlServers, NoAnswerError, RefusedError
 from relay.cluster.joining.messages import ACCESS_HELD_S, Access
 from relay.cluster.keys.keyring import Keyring, Offer
 from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN
@@ -27,15 +28,19 @@ SILENT_S = 1.5 * ACCESS_HELD_S  # An agent that works has answered by then.
 ASK_ANOTHER_S = 0.2  # While it is silent.
 USAGE_LOGS_TIMEOUT_S = 4.0
 
+Reply = TypeVar("Reply")
+
 
 class AgentsWord:
     def __init__(self, control_server: str, credentials: Credentials) -> None:
         self.access, self.keys = Access("the gateway is starting"), Keyring()
         self.has_opened = asyncio.Event()
         self._credentials, self._heard_s, self._others_demand_keys = credentials, 0.0, False
+        context = credentials.control_server_context()
+        self._own_address, self._control_servers = control_server, ControlServers(context)
         self.http = AsyncClient(
             base_url=f"https://{control_server}",
-            verify=credentials.control_server_context(),
+            verify=context,
             headers={PROTOCOLS_HEADER: str(SPOKEN)},
             timeout=TIMEOUT_S,
             trust_env=False,
@@ -102,23 +107,17 @@ class AgentsWord:
 
     async def ask_rate_limiter(self, address: str, call: Call) -> Ruling:
         """One of `access.rate_limiters`. Raises OSError."""
-        origin = address and f"https://{address}"
-        try:
-            reply = await self.http.post(f"{origin}/limits", content=msgspec.json.encode(call))
-            return msgspec.json.decode(reply.raise_for_status().content, type=Ruling)
-        except httpx.HTTPError as error:
-            raise OSError(error) from None
+        return await self._call(address or self._own_address, "limits", Ruling, call, TIMEOUT_S)
 
     async def tell_usage_logs(self, address: str, usage_logs: UsageLogs) -> UsageLogs:
         """To any gateway's agent. Raises OSError."""
+        return await self._call(address, "usage_logs", UsageLogs, usage_logs, USAGE_LOGS_TIMEOUT_S)
+
+    async def _call(
+        self, address: str, path: str, reply: type[Reply], request: object, most_s: float
+    ) -> Reply:
         try:
-            reply = await self.http.post(
-                f"https://{address}/usage_logs",
-                content=msgspec.json.encode(usage_logs),
-                timeout=USAGE_LOGS_TIMEOUT_S,
-            )
-            if is_other_version(reply):
-                raise OSError(OTHER_VERSION.format(address))
-            return msgspec.json.decode(reply.raise_for_status().content, type=UsageLogs)
-        except (httpx.HTTPError, msgspec.DecodeError) as error:
+            async with asyncio.timeout(most_s):
+                return await self._control_servers.ask_at_length(address, path, reply, request)
+        except (NoAnswerError, RefusedError) as error:
             raise OSError(error) from None

@@ -25,6 +25,11 @@ def machine_notices(view: View, settings: Settings) -> Iterator[str]:
 
 
 def _too_short(plan: Plan, settings: Settings) -> str:
+    if plan.may_part:
+        return (
+            f"Ring {plan.ring} is the rest of a twin: {len(plan.stages)} of its {settings.stages} stages. "
+            "It serves since the other was crowded. Neither has partners until a machine joins."
+        )
     names = {spec.worker.name for spec in plan.stages}
     without = ", ".join(peer.name for peer in plan.former if peer.name not in names)
     return (

@@ -168,7 +168,8 @@ class Body(BaseModel):
         """Each name follows that of the request's own field which held it, however deep."""
         yield from self._ignored
         for field, value in self.__dict__.items():
-            yield from (f"{field}.{name}" for name in _ignored_within(value))
+            if value and isinstance(value, (list, Body)):
+                yield from (f"{field}.{name}" for name in _ignored_within(value))
 
     def asked(self) -> dict[str, object]:
         """The fields that the client set."""
@@ -266,7 +267,10 @@ def edit_is_due(kind: str) -> ApiError:
 
 def _refusal(error: ValidationError) -> ApiError:
     # Of a union's complaints, the one that got furthest is about what the client meant.
-    problem = max(error.errors(include_input=False), key=lambda problem: len(problem["loc"]))
+    problem = max(
+        error.errors(include_input=False),
+        key=lambda problem: (len(problem["loc"]), not problem["type"].endswith("_type")),
+    )
     field, *within = map(str, problem["loc"])
     if problem["type"] == "extra_forbidden":
         rule = RULES.get(f"past.{within[-1]}" if within else field)

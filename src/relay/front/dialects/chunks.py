@@ -63,16 +63,17 @@ class ChunkedReply(Reply):
     def on_began_under(self, context: int | None) -> None:
         super().on_began_under(context)
         self._heading["system_fingerprint"] = self._fingerprint
+        self._templates.clear()
 
     def events(self, choice: Choice, piece: Piece) -> bytes:
         return self._chunk(choice, piece)
 
-    def text_event(self, choice: Choice, tokens: Sequence[int], text: str) -> bytes | None:
-        if (template := self._templates.get(choice.index)) is None:
-            if self._request.options.continuous_usage or choice.index not in self._begun:
-                return None
-            template = self._templates[choice.index] = self._template_for(choice)
-        return template % {b"text": encode(text), b"tokens": encode(tokens)}
+    def text_template(self, choice: Choice) -> bytes | None:
+        if self._request.options.continuous_usage or choice.index not in self._begun:
+            return None
+        if choice.index not in self._templates:
+            self._templates[choice.index] = self._template_for(choice)
+        return self._templates[choice.index]
 
     def _template_for(self, choice: Choice) -> bytes:
         """After its first, a choice's chunks of text differ only in that and in their tokens."""

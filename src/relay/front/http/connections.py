@@ -5,6 +5,8 @@ requests are pipelined, and so never sees such a client hang up. Here a connecti
 """
 
 import asyncio
+from collections.abc import Callable
+from functools import partial
 from http import HTTPStatus
 from typing import ClassVar
 
@@ -25,6 +27,14 @@ FEED_BYTES = 8 * 2**10  # The limits are checked after each such slice of what h
 
 class _Pipelined(Exception):
     """Stops the parser, which has no other way to be stopped."""
+
+
+def _write_chunk(transport: asyncio.Transport, part: bytes) -> bool:
+    """False if it must wait its turn."""
+    if transport.is_closing() or transport.get_write_buffer_size():
+        return False
+    transport.write(b"%x\r\n%b\r\n" % (len(part), part))
+    return True
 
 
 class BoundedConnection(HttpToolsProtocol):
@@ -48,7 +58,7 @@ class BoundedConnection(HttpToolsProtocol):
         self._stop_waiting()
         self._unset_keepalive_if_required()  # After a reset uvicorn leaves its timer, which holds us.
         if self.cycle:  # It refers to us, and a cycle would wait for the collector.
-            self.cycle.scope.pop("write_at_once", None)  # type: ignore[typeddict-item]
+            self.cycle.scope.pop("short_cut", None)  # type: ignore[typeddict-item]
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
@@ -100,15 +110,12 @@ class BoundedConnection(HttpToolsProtocol):
     def on_headers_complete(self) -> None:
         if not self.parser.should_upgrade():
             self._stop_waiting()
-            self.scope["write_at_once"] = self._write_at_once  # type: ignore[typeddict-unknown-key]
+            self.scope["short_cut"] = self._short_cut  # type: ignore[typeddict-unknown-key]
             super().on_headers_complete()
 
-    def _write_at_once(self, part: bytes) -> bool:
-        """Some more of a streamed reply, past ASGI's layers. False if it must wait its turn there."""
-        if self.flow.write_paused or not self.cycle.chunked_encoding or self.transport.is_closing():
-            return False
-        self.transport.write(b"%x\r\n%b\r\n" % (len(part), part))
-        return True
+    def _short_cut(self) -> Callable[[bytes], bool] | None:
+        """For more of a streamed reply, once its head has been sent: a way past ASGI's layers."""
+        return partial(_write_chunk, self.transport) if self.cycle.chunked_encoding else None
 
     def on_body(self, body: bytes) -> None:
         self._head_bytes = 0

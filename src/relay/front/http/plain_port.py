@@ -9,7 +9,7 @@ from contextlib import suppress
 
 from relay.transport.accepting import Acceptor
 
-OPENED_A_PASS = 64  # Each is a request's work in a later pass, and streams must have their turns.
+OPENED_A_PASS = 16  # Each is a request's work in a later pass, and streams must have their turns.
 MAX_WAITING = 4096  # Beyond this the oldest is dropped.
 _HUNG_UP = getattr(select, "POLLRDHUP", select.POLLHUP)  # Only Linux tells of an end behind unread bytes.
 

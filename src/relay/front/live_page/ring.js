@@ -29,8 +29,15 @@ function drawRing(status, ring) {
     ...stages.map((worker, stage) => drawStage(shape, worker, loads[stage], status.nodes)),
     drawCentre(shape.centre, ring),
   );
+  for (const label of byId("ring").querySelectorAll(".label")) keepWithin(label, byId("ring"));
   // The dots are new elements on each drawing; on one clock they do not jump.
   for (const animation of byId("ring").getAnimations({ subtree: true })) animation.startTime = 0;
+}
+
+// A machine's name may be wider than the room beside its disc.
+function keepWithin(label, picture) {
+  const [inner, outer] = [label, picture].map((element) => element.getBoundingClientRect());
+  label.setAttribute("x", Math.max(outer.left - inner.left, 0) + Math.min(outer.right - inner.right, 0));
 }
 
 function drawLink(shape, stages, stage, ring, link) {
@@ -70,8 +77,8 @@ function drawStage(shape, worker, load, everyone) {
     svg("circle", { r, class: "load", pathLength: 1, "stroke-dasharray": `${busy} 1`, transform: "rotate(-90)" }),
     svg("text", { y: -7, class: "strong city" }, worker.site),
     svg("text", { y: 12, class: "toned" }, worker.health === "healthy" ? activity : worker.health),
-    svg("text", { y: outward }, `stage ${worker.stage} · layers ${worker.layers[0]}–${worker.layers[1] - 1}`),
-    svg("text", { y: outward + 15 }, `${worker.name} · ${spares} spare`),
+    svg("text", { y: outward, class: "label" }, `stage ${worker.stage} · layers ${worker.layers[0]}–${worker.layers[1] - 1}`),
+    svg("text", { y: outward + 15, class: "label" }, `${worker.name} · ${spares} spare`),
   );
 }
 

@@ -43,7 +43,7 @@ class RequestMetrics:
         self.prefix = sha256(model_name.encode()).hexdigest()[:16] + "/"  # Of its cells' names.
         for name in (PROMPT_TOKENS, CARRIED):
             self.add(name, 0)
-        self._values, self._output_cell = counts.values, counts.cell(self.prefix + OUTPUT_TOKENS)
+        self.values, self.output_cell = counts.values, counts.cell(self.prefix + OUTPUT_TOKENS)
         self.first_token_s = histogram(
             "vllm:time_to_first_token_seconds", "Wait for the first token.", _SECONDS
         )
@@ -57,9 +57,6 @@ class RequestMetrics:
 
     def add(self, counter: str, amount: float = 1) -> None:
         self._counts.add(self.prefix + counter, amount)
-
-    def count_output(self, tokens: int) -> None:
-        self._values[self._output_cell] += tokens
 
     def count_outcome(self, outcome: str) -> None:
         self.add(f"{_OUTCOMES}/{outcome}")
@@ -109,6 +106,8 @@ class FrontMetrics(Collector):
 class ChoiceTimer:
     """Times one choice."""
 
+    __slots__ = ("_arrived_s", "_first_s", "_latest_s", "_metrics", "_prompt_tokens", "_tokens")
+
     def __init__(self, metrics: RequestMetrics, prompt_tokens: int, arrived_s: float) -> None:
         self._metrics = metrics
         self._prompt_tokens = prompt_tokens
@@ -118,17 +117,23 @@ class ChoiceTimer:
     def lap(self, tokens: int, finish_reason: str | None, now_s: float) -> None:
         if tokens == 0:
             return
-        if self._tokens == 0:
-            self._first_s = now_s
+        if self._tokens:
+            self.go_on(tokens, now_s)
+        else:
+            self._first_s, self._latest_s, self._tokens = now_s, now_s, tokens
             self._metrics.first_token_s.observe(now_s - self._arrived_s)
             self._metrics.add(PROMPT_TOKENS, self._prompt_tokens)
-        else:
-            self._metrics.gap_s.observe(now_s - self._latest_s)
-        self._latest_s = now_s
-        self._tokens += tokens
-        self._metrics.count_output(tokens)
+            self._metrics.add(OUTPUT_TOKENS, tokens)
         if finish_reason is not None:
             self._stop(finish_reason)
+
+    def go_on(self, tokens: int, now_s: float) -> None:
+        """With tokens that are not its first."""
+        metrics = self._metrics
+        metrics.gap_s.observe(now_s - self._latest_s)
+        metrics.values[metrics.output_cell] += tokens
+        self._latest_s = now_s
+        self._tokens += tokens
 
     def _stop(self, finish_reason: str) -> None:
         self._metrics.count_success(finish_reason)

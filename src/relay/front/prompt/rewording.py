@@ -19,10 +19,19 @@ from typing import Literal, NamedTuple, cast
 from relay.front.body.bodies import JsonObject
 from relay.front.prompt.authorship import joined, own
 from relay.front.prompt.chat_template import ChatTemplate, Turn, last_reply
-from relay.front.prompt.schema_marks import partly_shown, with_schema_described
+from relay.front.prompt.schema_marks import naming_keywords, partly_shown, with_schema_described
 from relay.front.prompt.tool_results import beside_their_calls, in_order_of_calls
 from relay.gateway.errors import ApiError, bad_field
-from relay.grammar.calls.formats import CALL, END_CALL, MARKS, CallFormat, Marks
+from relay.grammar.calls.formats import (
+    CALL,
+    END_CALL,
+    END_THINK,
+    MARKS,
+    STRING_MARK,
+    THINK,
+    CallFormat,
+    Marks,
+)
 
 REMINDER, END_REMINDER = "<system-reminder>", "</system-reminder>"  # As Claude Code marks its notes.
 
@@ -33,6 +42,7 @@ _AFTER_TOOLS = "\n</tools>\n\nTo call one, reply with:\n"
 # Without this, a small model answers each result with the same call again.
 _AFTER_EXAMPLE = "\n\nOnce you have the results that you need, answer in plain words."
 _BEFORE_RESULT = "The tool returned: "  # A model that knows no tools would copy a tag, and invent a result.
+_GEMMAS_END_OF_TURN, _GEMMAS_TURN = "<turn|>\n", "<|turn>model\n"
 
 ToolStyle = Literal["as given", "filled in", "described", "in plain words"]  # The last: past calls too.
 _TOOL_STYLES: tuple[ToolStyle, ...] = ("as given", "filled in", "described", "in plain words")
@@ -44,6 +54,7 @@ class Fix(Flag):
     SYSTEM_TO_LAST_USER = auto()  # Where Mistral Nemo's template has it, until a reply follows.
     NOTES_APPENDED = auto()  # A later system message goes at the end of the turn before it.
     NEIGHBOURS_MERGED = auto()
+    CALLS_IN_TEXT = auto()  # SmolLM3's template asks for tagged JSON, but shows only a reply's text.
     TEXT_BEFORE_CALLS = auto()  # In a turn of its own.
     ONE_CALL_A_TURN = auto()
     ANY_ORDER = auto()  # The template's demand that turns alternate is waived.
@@ -56,6 +67,7 @@ _PROBES = {
     Fix.SYSTEM_TO_FIRST_USER: ("SU",),
     Fix.SYSTEM_TO_LAST_USER: ("SUA",),
     Fix.NEIGHBOURS_MERGED: ("SUU", "SUAAU"),
+    Fix.CALLS_IN_TEXT: ("SUCT",),
     Fix.NOTES_APPENDED: ("SSU", "SUS", "SUASU", "SUCTS"),
     Fix.TEXT_BEFORE_CALLS: ("SUWT", "SUWTAU"),
     Fix.ONE_CALL_A_TURN: ("SUPTT",),
@@ -64,7 +76,7 @@ _PROBES = {
 _PROBE_TOOL = {"name": "f", "description": "Does it.", "parameters": {"type": "object", "properties": {}}}
 
 # What is added, in turn, for a conversation that fails where the probes did not.
-_EVERY_LATER_FIX = ~(Fix.SYSTEM_TO_FIRST_USER | Fix.SYSTEM_TO_LAST_USER)
+_EVERY_LATER_FIX = ~(Fix.SYSTEM_TO_FIRST_USER | Fix.SYSTEM_TO_LAST_USER | Fix.CALLS_IN_TEXT)
 _LAST_RESORTS = (
     Fix.NONE,
     Fix.STRAYS_TO_USER,
@@ -100,6 +112,8 @@ class Wording(NamedTuple):
             turns = list(_without_strays(turns)) or turns
         if self.tool_style == "in plain words":
             turns = _calls_in_turns_of_text(turns)
+        elif Fix.CALLS_IN_TEXT in self.fixes and self.call_format is CallFormat.TAGGED_JSON:
+            turns = [_thought_and_calls_in_text(each) if _calls(each) else each for each in turns]
         if self.tool_style in ("described", "in plain words") or not self.template.shows_tools:
             turns, tools = _with_tools_described(turns, tools, MARKS[self.call_format]), []
         elif self.tool_style == "filled in":
@@ -113,7 +127,10 @@ class Wording(NamedTuple):
     def prompt(self, turns: list[Turn], tools: list[JsonObject], variables: JsonObject) -> str:
         turns, tools = self.applied(turns, tools)
         offered = {"tools": tools} if tools else {}
-        return self.template.render(turns, Fix.ANY_ORDER in self.fixes, **variables, **offered)
+        text = self.template.render(turns, Fix.ANY_ORDER in self.fixes, **variables, **offered)
+        # Gemma 4's ends the model's turn after results if it had text beside its calls, and opens no other.
+        is_closed = variables.get("add_generation_prompt") and text.endswith(_GEMMAS_END_OF_TURN)
+        return joined([text, own(_GEMMAS_TURN)]) if is_closed else text
 
 
 class _Arguments(JsonObject):
@@ -158,7 +175,8 @@ def _partly_shown(wording: Wording, tools: list[JsonObject], variables: JsonObje
     """It goes by a probe, so that no message changes the answer."""
     if not tools or wording.tool_style in ("described", "in plain words"):
         return frozenset()
-    return partly_shown(tools, lambda marked: wording.prompt(_probe("SU"), marked, variables))
+    found = partly_shown(tools, lambda marked: wording.prompt(_probe("SU"), marked, variables))
+    return found | naming_keywords(tools) if wording.call_format is CallFormat.GEMMA else found
 
 
 @lru_cache(maxsize=64)
@@ -391,6 +409,12 @@ def _calls_in_plain_words(turn: Turn) -> Turn:
     return _without_calls(turn) | {"content": joined(filter(None, parts), "\n")}
 
 
+def _thought_and_calls_in_text(turn: Turn) -> Turn:
+    """As the model wrote them. Shown a call without its thought, SmolLM3 makes that call again."""
+    thought = turn.get("reasoning_content") and _between(THINK, turn["reasoning_content"], END_THINK)
+    return _calls_in_plain_words(turn | {"thinking": thought, "reasoning_content": None})
+
+
 def _between(opening: str, text: str, closing: str) -> str:
     return joined([own(opening), text, own(closing)], "\n")
 
@@ -401,6 +425,8 @@ def _with_tools_described(turns: list[Turn], tools: Sequence[JsonObject], marks:
     name, arguments = "<the tool's name>", "<a JSON object>"
     if marks.parameter:
         arguments = "{}<a parameter's name>{}<its value>{}{}".format(*marks.parameter)
+    elif marks.has_notation:
+        arguments = f"{{<a parameter's name>:{STRING_MARK}<a string>{STRING_MARK},<another's>:<a number>}}"
     call = (
         f'{{"name": {name}, "arguments": {arguments}}}'
         if marks.named is None

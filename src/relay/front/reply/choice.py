@@ -81,7 +81,7 @@ class Choice:
         self._parser = OutputParser(request.syntax) if request.syntax else None
         self.text_tokens = TextTokens() if request.options.scores_text else None
         is_reported_on = self.text_tokens or self.job.trace or self.job.sampling.logprobs is not None
-        self._is_bare = not (self._parser or is_reported_on)  # Its tokens give text, and nothing else.
+        self._has_only_text = not (self._parser or is_reported_on or self.output.has_stop_strings)
         self._call_salt = request.call_salt
         self._echo = prompt.echo
         # The echoed prompt, or the start of a tool call that a resumed stream was in. It waits for a token,
@@ -99,6 +99,11 @@ class Choice:
     @property
     def has_ended(self) -> bool:
         return bool(self.error or self.finish_reason)
+
+    @property
+    def is_bare(self) -> bool:
+        """Its next tokens give their own text, and nothing else."""
+        return self._has_only_text and not self.lead
 
     @property
     def committed_text(self) -> str:
@@ -120,7 +125,7 @@ class Choice:
 
     def take_if_text(self, progress: Progress) -> str | None:
         """`take`, if the piece would have only these tokens and some text. Otherwise it takes nothing."""
-        if not self._is_bare or self.lead or progress.steered or progress.is_out_of_room:
+        if not self.is_bare or progress.steered or progress.is_out_of_room:
             return None
         if (text := self.output.take_all(progress.tokens)) is not None:
             self.committed_tokens += len(progress.tokens)

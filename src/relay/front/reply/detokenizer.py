@@ -6,7 +6,7 @@ character or a possible stop string that was being held back.
 """
 
 import codecs
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence, Set
 from typing import Literal, NamedTuple
 
 from relay.front.request.stop_criteria import StopCriteria
@@ -14,6 +14,15 @@ from relay.front.request.stop_criteria import StopCriteria
 FinishReason = Literal["stop", "length"]
 
 _Utf8Decoder = codecs.getincrementaldecoder("utf-8")
+
+
+class Outlook(NamedTuple):
+    """All that decides the text of a choice's next tokens, if it has no stop strings."""
+
+    bytes_of: Callable[[int], bytes]
+    stop_tokens: Set[int]
+    room: int  # For tokens before its last.
+    unfinished: bytes  # The start of a character.
 
 
 class Detokenizer:
@@ -50,6 +59,15 @@ class Detokenizer:
         if self._stop_criteria.keep_stop or (stop := self.stop_reason) is None:
             return ""
         return stop if isinstance(stop, str) else self._unskipped[stop].decode(errors="replace")
+
+    @property
+    def has_stop_strings(self) -> bool:
+        return bool(self._stop_criteria.stops)
+
+    def outlook(self) -> Outlook:
+        criteria, (unfinished, _) = self._stop_criteria, self._decoder.getstate()
+        room = criteria.max_tokens - len(self.tokens) - 1
+        return Outlook(self._token_bytes.__getitem__, criteria.stop_tokens, room, unfinished)
 
     def take_one(self, token: int) -> str:
         self.tokens.append(token)

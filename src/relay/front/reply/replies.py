@@ -57,8 +57,8 @@ class Reply(ABC):
     def events(self, choice: Choice, piece: Piece) -> bytes:
         """An empty piece needs an event too: it keeps a stalled stream alive."""
 
-    def text_event(self, choice: Choice, tokens: Sequence[int], text: str) -> bytes | None:
-        """The `events` of `Piece.of_text`, where the dialect has a quicker way to them."""
+    def text_template(self, choice: Choice) -> bytes | None:
+        """The `events` of any `Piece.of_text` from now on, where only `%(text)b` and `%(tokens)b` vary."""
         return None
 
     def bytes_kept_for(self, piece: Piece) -> int:

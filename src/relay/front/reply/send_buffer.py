@@ -5,6 +5,7 @@ nobody, its cost is known exactly, and everything that was buffered leaves ahead
 """
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Callable, Mapping
 
@@ -17,6 +18,8 @@ from relay.gateway.fairness import TenantShares
 ALL_REPLIES_BYTES = 192 * 2**20  # For all buffered replies. A tenant alone may have half.
 WRITE_BYTES = 64 * 2**10  # The size of one write. A reply that buffers less than this is never refused.
 
+Write = Callable[[bytes], bool]  # It takes nothing if the part would have to wait.
+
 
 class SendBuffer:
     def __init__(
@@ -24,14 +27,15 @@ class SendBuffer:
         send: Send,
         shares: TenantShares,
         tenant: str,
-        write_at_once: Callable[[bytes], bool] | None = None,
+        short_cut: Callable[[], Write | None] | None = None,
     ) -> None:
         self._send, self._shares, self.tenant = send, shares, tenant
-        self._write_at_once = write_at_once
-        self._is_idle = False  # Whether `deliver` has sent all that it took.
+        self._short_cut = short_cut
+        self._write_at_once: Write | None = None  # Only while `deliver` has sent all that was put.
         self._parts: deque[bytes] = deque()
         self._held_bytes = 0
         self.put_bytes = self.taken_bytes = 0  # Offsets in the body. What was taken cannot be called back.
+        self.put_s = 0.0  # When it was last given a part.
         self._head: dict[str, object] = {}
         self._is_closed = False
         self._news = asyncio.Event()
@@ -58,16 +62,18 @@ class SendBuffer:
 
     def put(self, part: bytes) -> None:
         self._parts += (part[start : start + WRITE_BYTES] for start in range(0, len(part), WRITE_BYTES))
-        self.put_bytes += len(part)
+        self.put_bytes, self.put_s = self.put_bytes + len(part), time.monotonic()
+        self._write_at_once = None
         self.hold(len(part))
         self._news.set()
 
-    def put_at_once(self, part: bytes) -> None:
-        """`put`, for a part that is not the last. Unless others wait before it, it goes straight out."""
-        if self._is_idle and not self._parts and self._write_at_once and self._write_at_once(part):
+    def put_if_clear(self, part: bytes) -> bool:
+        """For a part that is not the last. It goes straight out, or is not taken."""
+        if self._write_at_once and self._write_at_once(part):
             self.put_bytes = self.taken_bytes = self.put_bytes + len(part)
-        else:
-            self.put(part)
+            self.put_s = time.monotonic()
+            return True
+        return False
 
     def truncate(self, size_bytes: int) -> None:
         """Go back to when `put_bytes` was this, for another ending."""
@@ -88,12 +94,12 @@ class SendBuffer:
         while not self._head:
             await self._next_news()
         await send(self._head)
-        has_more = True
+        has_more, write = True, self._short_cut() if self._short_cut else None
         while has_more:
-            self._is_idle = True
             while not (self._parts or self._is_closed):
+                self._write_at_once = write
                 await self._next_news()
-            self._is_idle = False
+            self._write_at_once = None
             body = self._take()
             # The last bytes must end the response, since a client may send its next request at once.
             has_more = bool(self._parts) or not self._is_closed

@@ -6,13 +6,16 @@ that for success.
 
 import time
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
+from relay.front.monitoring.request_metrics import ChoiceTimer
 from relay.front.reply.blocks import Extent
 from relay.front.reply.choice import Choice, Piece
 from relay.front.reply.replies import Reply
 from relay.front.reply.send_buffer import WRITE_BYTES, SendBuffer
+from relay.front.reply.text_run import TextRun
 from relay.gateway.errors import ApiError
 from relay.gateway.fairness import time_sliced
 
@@ -34,12 +37,12 @@ class EventWriter:
         self._checkpoints: deque[_Checkpoint] = deque()  # Among the bytes that wait for a slow reader.
         buffer.open(200, {"content-type": "text/event-stream; charset=utf-8", **_UNBUFFERED, **reply.headers})
         buffer.put(reply.first_events())
-        self._sent_s = time.monotonic()
+        self._runs: set[TextRun] = set()
 
     @property
     def wait_s(self) -> float:
         """How long it can wait for tokens. It goes by bytes sent, since a token may release none."""
-        return max(0.0, self._sent_s + KEEP_ALIVE_S - time.monotonic())
+        return max(0.0, self._buffer.put_s + KEEP_ALIVE_S - time.monotonic())
 
     def put(self, choice: Choice, piece: Piece) -> None:
         choice.streamed_scores += len(piece.tokens) if piece.is_prompt else 0
@@ -51,16 +54,23 @@ class EventWriter:
         if events:
             self._send(events, is_last=choice.has_ended)
 
-    def put_text(self, choice: Choice, tokens: Sequence[int], text: str) -> None:
-        if event := self._reply.text_event(choice, tokens, text):
-            self._send(event, is_last=False)
-        else:
-            self.put(choice, Piece.of_text(tokens, text))
+    @contextmanager
+    def text_run(self, choice: Choice, timer: ChoiceTimer) -> Iterator[TextRun | None]:
+        """If the choice can have one just now. Until the block ends, only that may take its tokens."""
+        if not (choice.is_bare and (template := self._reply.text_template(choice))):
+            yield None
+            return
+        self._runs.add(run := TextRun(choice, template, self._buffer, timer))
+        try:
+            yield run
+        finally:
+            self._runs.remove(run)
+            run.catch_up()
 
     def _send(self, events: bytes, *, is_last: bool) -> None:
         buffer = self._buffer
-        (buffer.put if is_last else buffer.put_at_once)(events)
-        self._sent_s = time.monotonic()
+        if is_last or not buffer.put_if_clear(events):
+            buffer.put(events)
         if buffer.put_bytes > buffer.taken_bytes:
             self._keep_checkpoint()
 
@@ -68,7 +78,6 @@ class EventWriter:
         """With a comment, since an event would tell of an ending that has yet to be checked."""
         if not self.wait_s:
             self._buffer.put(b": keep-alive\n\n")
-            self._sent_s = time.monotonic()
 
     def sent_tokens(self, choice: Choice) -> int:
         """Those that no `rewind` could take back."""
@@ -93,6 +102,8 @@ class EventWriter:
         self._forget_sent()
         last_bytes = self._checkpoints[-1].offset_bytes if self._checkpoints else self._buffer.taken_bytes
         if self._buffer.put_bytes - last_bytes >= WRITE_BYTES:
+            for run in self._runs:
+                run.catch_up()
             choices = [
                 (each.streamed_scores, each.committed_tokens, each.committed_blocks.extent)
                 for each in self._choices
@@ -121,8 +132,8 @@ class WholeWriter:
     def put(self, choice: Choice, piece: Piece) -> None:
         self._buffer.hold(self._reply.keep(choice, piece))
 
-    def put_text(self, choice: Choice, tokens: Sequence[int], text: str) -> None:
-        self.put(choice, Piece.of_text(tokens, text))
+    def text_run(self, choice: Choice, timer: ChoiceTimer) -> AbstractContextManager[None]:
+        return nullcontext()
 
     def keep_alive(self) -> None:
         """Nothing can be sent before the status."""

@@ -17,6 +17,7 @@ from relay.placement.terms import Reason
 # For what open requests keep besides their tokens, such as fields to echo. A tenant alone may have half.
 ALL_KEPT_BYTES = 64 * 2**20
 FREE_KEPT_BYTES = 16 * 2**10  # A request that keeps no more is bounded by the other shares.
+_RING_IS_SHORT = "This request needs more KV cache than is left while a machine is away. Try again shortly."
 
 
 class AdmissionControl:
@@ -89,7 +90,11 @@ class AdmissionControl:
             if request.must_fit and not request.has_begun
             else None
         )
-        room_for_output("prompt", longest, must_fit, self.context)
+        if (needed := longest + (must_fit or 1)) > (context := self.context):
+            whole_context = min(max(self.cluster.regrown_slots, context), self._most_context)
+            if needed <= whole_context:  # Or the client would shorten its conversation for good.
+                raise ApiError(503, Reason.CACHE_TOO_SMALL.value, _RING_IS_SHORT)
+            room_for_output("prompt", longest, must_fit, whole_context)
         slots = sum(self.cluster.cache_slots)
         if 0 < slots < request.prompt_tokens * len(request.seeds):
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")

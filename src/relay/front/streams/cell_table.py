@@ -152,6 +152,9 @@ class CellTable:
         """Of each ring that sets the context, as last heard."""
         return [slots for cell in self.serving(spec) if cell.standing for slots in cell.standing.cache_slots]
 
+    def regrown_slots(self, spec: Spec) -> int:
+        return max((cell.standing.regrown_slots for cell in self.serving(spec) if cell.standing), default=0)
+
     def ring_count(self, spec: Spec) -> int:
         return sum(cell.standing.rings for cell in self.serving(spec) if cell.standing)
 

@@ -59,6 +59,7 @@ class Standing(_Message, frozen=True):
     is_retired: bool = False  # By `relay drain`, which is meant for the front on its machine too.
     rings: Count = 0
     cache_slots: tuple[Id, ...] = ()  # Of each ring that sets the context.
+    regrown_slots: Id = 0  # The largest KV cache that a short ring will have, once its machines are back.
     is_emulated: bool = False
     load: PoolLoad = PoolLoad()
     protocols: Protocols = SPOKEN

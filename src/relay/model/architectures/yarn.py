@@ -1,14 +1,14 @@
-"""YaRN, as a divisor for each rotary frequency and a gain on the scores. Kernels know nothing of it."""
+"""YaRN, as a divisor for each rotary frequency, and a gain. Kernels know nothing of it."""
 
 import math
 from decimal import Context, Decimal
 
-import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from relay.model.architectures.architecture import ROPE, Fields, rope_type
-from relay.model.config import Config, Factor, Rope, Size
+from relay.model.config import MAX_SIZE, Config, Factor, Rope, Size
+from relay.model.entries import typed
 from relay.model.errors import unsupported
 
 GGUF_NAMES = {
@@ -32,16 +32,22 @@ class _Yarn(Struct):
     mscale: float = 0
     mscale_all_dim: float = 0
 
-    @property
-    def usual_gain(self) -> float:
-        return 1 + 0.1 * (self.mscale or 1) * _log(max(self.factor, 1))
+    def usual_gain(self, config: Config) -> float:
+        """Latent attention cancels the division by `mscale_all_dim`'s gain."""
+        if not (self.mscale and self.mscale_all_dim):
+            return self._gain(1)
+        return self._gain(self.mscale) / (1 if config.latent else self._gain(self.mscale_all_dim))
+
+    def _gain(self, scale: float) -> float:
+        return 1 + 0.1 * scale * _log(max(self.factor, 1))
 
 
 def with_folders_yarn(config: Config, fields: Fields) -> Config:
     """If `config.json` asks for it."""
     if rope_type(fields) != "yarn":
         return config
-    return _with_yarn(config, _parsed({name: fields.get(ROPE + name) for name in _Yarn.__struct_fields__}))
+    given = {name: fields.get(ROPE + name) for name in _Yarn.__struct_fields__}
+    return _with_yarn(config, _parsed(given, config))
 
 
 def with_gguf_yarn(config: Config, fields: Fields) -> Config:
@@ -50,37 +56,43 @@ def with_gguf_yarn(config: Config, fields: Fields) -> Config:
         return config
     given = {name: fields.get(f"rope.scaling.{theirs}") for name, theirs in GGUF_NAMES.items()}
     if multiplier := fields.get("rope.scaling.yarn_log_multiplier"):
-        given["mscale"] = given["mscale_all_dim"] = 10 * multiplier
-    yarn = _parsed(given)
+        # The converter writes a tenth of DeepSeek's `mscale_all_dim`, and the whole of Mistral's.
+        scales = (10 * multiplier, 10 * multiplier) if config.latent else (1, multiplier)
+        given["mscale"], given["mscale_all_dim"] = scales
+    yarn = _parsed(given, config)
     # llama.cpp's converter writes either of two things here. We can tell which only if it is the usual
     # gain, or cancels that.
-    either = fields.get("rope.scaling.yarn_attn_factor", yarn.usual_gain)
-    if math.isclose(either, yarn.usual_gain, rel_tol=FLOAT32_TOLERANCE):
+    either = fields.get("rope.scaling.yarn_attn_factor", usual := yarn.usual_gain(config))
+    if math.isclose(either, usual, rel_tol=FLOAT32_TOLERANCE):
         return _with_yarn(config, yarn)
-    if math.isclose(either * yarn.usual_gain, 1, rel_tol=FLOAT32_TOLERANCE):
+    if math.isclose(either * usual, 1, rel_tol=FLOAT32_TOLERANCE):
         return _with_yarn(config, replace(yarn, attention_factor=1))
     raise unsupported(f"a yarn_attn_factor of {either:g}, which may be a gain or a multiple of one,")
 
 
-def _parsed(given: Fields) -> _Yarn:
-    return msgspec.convert({name: value for name, value in given.items() if value is not None}, _Yarn)
+def _parsed(given: Fields, config: Config) -> _Yarn:
+    """With no original context, `transformers` and llama.cpp both take the stated one."""
+    fields = {name: value for name, value in given.items() if value is not None}
+    yarn: _Yarn = typed("rope_scaling", {"original_max_position_embeddings": config.context} | fields, _Yarn)
+    return yarn
 
 
 def _with_yarn(config: Config, yarn: _Yarn) -> Config:
-    # We can give a gain only to whole scores. DeepSeek's `mscale_all_dim` asks for just that.
-    if config.latent:
-        is_whole = (
-            yarn.mscale == yarn.mscale_all_dim > 0 and not yarn.attention_factor and yarn.attn_factor == 1
-        )
-    else:
-        is_whole = not (yarn.mscale or config.rotary_width)
-    if not is_whole or (config.window and config.window.rope != config.rope):
+    # DeepSeek's `mscale_all_dim` gives the gain to whole scores. Other models' goes to what is rotated.
+    is_whole = yarn.mscale == yarn.mscale_all_dim > 0 and not yarn.attention_factor and yarn.attn_factor == 1
+    if (config.latent and not is_whole) or (config.window and config.window.rope != config.rope):
         raise unsupported("YaRN on only some of a model's scores")
     if yarn.attention_factor and yarn.attn_factor != 1:
         raise unsupported("YaRN with both an attention_factor and an attn_factor")
-    gain = yarn.attention_factor or yarn.usual_gain * yarn.attn_factor
+    gain = yarn.attention_factor or yarn.usual_gain(config) * yarn.attn_factor
     rope = Rope(config.rope.theta, _divisors(yarn, config))
     config = replace(config, rope=rope, window=config.window and replace(config.window, rope=rope))
+    # Models' makers advise adding YaRN's fields, and leaving the stated context as it was.
+    stretched = min(int(yarn.factor * yarn.original_max_position_embeddings), MAX_SIZE)
+    if stretched > config.context:
+        config = replace(config, context=stretched, stated_context=config.context)
+    if config.rotary_width and not config.latent:
+        return replace(config, rotary_gain=gain)
     divisor_squared = config.score_divisor_squared or config.head_width
     return replace(config, score_divisor_squared=divisor_squared / (gain * gain * gain * gain))
 

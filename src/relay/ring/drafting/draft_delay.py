@@ -26,7 +26,7 @@ class Carried(NamedTuple):
     tokens: int  # One for each sequence that has committed rows in it...
     prompts: int  # ...and the rest of those.
     drafts: int
-    is_queried: bool  # The drafter is run after it.
+    is_queried: bool  # The drafter is run before or after it.
     taps_s: float  # How long its taps hold the slowest link.
 
 
@@ -47,9 +47,13 @@ class DraftDelay:
         self._share = self._most_s = 0.0  # What drafts add: a share of the time in stages, up to a limit.
         self._full_share = 0.0  # Or on a full ring, this share of the whole time.
 
-    def plain_s(self, token_s: float) -> float:
-        """For a token that took this long to go round, having waited for its step."""
-        added_s = min(self._share * max(token_s - self._wire_s, 0), self._most_s) + self._links_added_s
+    def plain_s(self, token_s: float, ahead_s: float = 0) -> float:
+        """For a token that took this long to go round, having waited for its step.
+
+        `ahead_s` is a pass of the drafter before that step. It may be rare, and yet always hit one stream.
+        """
+        in_stages_s = max(min(self._share * max(token_s - self._wire_s, 0), self._most_s), ahead_s)
+        added_s = in_stages_s + self._links_added_s
         return min(max(self._ideal_s, token_s - max(added_s, self._full_share * token_s)), token_s)
 
     def on_end(self, plain_end_s: float) -> None:

@@ -77,6 +77,8 @@ class TreeSpeculator(Speculator):
         self.timer = self._speculation_budget.timer
         self._policy = self._policy_for(None)
         self._run_ahead: RunDrafter | None = None
+        self._has_run_ahead = False  # Since the last step...
+        self._passes_s = 0.0  # ...and its passes' time, since the last plan was begun.
         self._passes = CostMeter(Cost(0, 0))
         # The wait, the slowdown guard's charge and the time of the latest price.
         self._priced = 0.0, 0.0, 0.0
@@ -95,17 +97,20 @@ class TreeSpeculator(Speculator):
         self._run_ahead = run_ahead if drafter and drafter.levels_ahead else None
         self._description = self._config.describe(drafter)
         share = drafter.draft_share / self._layers if drafter else 0
+        moved_layers = min(drafter.draft_share if drafter else 0, self._slowest_layers - self._layers)
+        self._slowdown_guard.has_moved_layers = round(moved_layers) > 0
         self._passes = CostMeter(Cost(share * self._own_cost.step_s, share * self._own_cost.row_s))
 
     def on_pass(self, rows: int, seconds: float) -> None:
         self._passes.observe(rows, seconds)
+        self._passes_s += seconds
 
     def open(self, sequence: Sequence, now_s: float) -> None:
+        if sequence.job.speculate:
+            self._forest.add(sequence.number, _info(sequence, self._history))
         self._slowdown_guard.add(sequence, self._answer_tokens, now_s)
         if isinstance(self._policy, DraftBudget):
             self._speculation_budget.open(sequence, now_s)
-        if sequence.job.speculate:
-            self._forest.add(sequence.number, _info(sequence, self._history))
 
     def close(self, sequence: Sequence) -> None:
         self._answer_tokens += _BLEND * (len(sequence.text) - len(sequence.job.prompt) - self._answer_tokens)
@@ -141,11 +146,13 @@ class TreeSpeculator(Speculator):
         room = 0 if self._are_links_behind else budget.draft_room(room, left)
         if not (terms := self._terms(waiting_s, room, now_s)):
             return NO_DRAFTING
-        carries_prompts = max(rows.values(), default=0) > 1
+        carries_prompts, self._passes_s = max(rows.values(), default=0) > 1, 0
         with self.timer:
             self._forest.begin_step(roots, now_s)
             may_draft_ahead = self._run_ahead and not carries_prompts
             chosen = self._policy.plan(self._forest, terms, self._ahead if may_draft_ahead else None)
+        if self._passes_s:
+            self._slowdown_guard.on_ahead([sequences[number] for number in roots], self._passes_s)
         if not (rows or chosen.drafts):
             return NO_DRAFTING
         draft_rows = sum([len(own.tokens) * budget.weight(own.start) for own in chosen.drafts.values()])
@@ -172,7 +179,9 @@ class TreeSpeculator(Speculator):
         if not self._forest:
             self._has_spent_funds = False
             return None
-        self._slowdown_guard.promise = promise = self._policy.proven_hit_rate * budget.savable_share
+        passes = self._passes.cost
+        savable_share = budget.savable_share(query_rows=passes.row_s / budget.row_s)
+        self._slowdown_guard.promise = promise = self._policy.proven_hit_rate * savable_share
         speculation_budget.review(
             self._forest.take_saved_s,
             self._answer_tokens,
@@ -184,7 +193,6 @@ class TreeSpeculator(Speculator):
         if speculation_budget.is_paused:
             self._forest.rest()
             return None
-        passes = self._passes.cost
         return Terms(
             price,
             budget.load_price(now_s) / price,
@@ -204,6 +212,7 @@ class TreeSpeculator(Speculator):
 
     def _ahead(self, queries: Queries) -> Candidates:
         assert self._run_ahead
+        self._has_run_ahead = True
         return self._run_ahead(queries, self._paths_of(queries), self._speculation_budget.reading_budget)
 
     def _paths_of(self, queries: Queries | None) -> list[Path]:
@@ -246,7 +255,8 @@ class TreeSpeculator(Speculator):
         if self._speculation_budget.is_asleep:
             return
         needed, sent = sum(rows.values()), sum([len(window.tokens) for window in windows])
-        is_queried, taps_s = drafting.queries is not None, self._speculation_budget.taps_s(windows)
+        is_queried, self._has_run_ahead = self._has_run_ahead or drafting.queries is not None, False
+        taps_s = self._speculation_budget.taps_s(windows)
         carried = Carried(len(rows), needed - len(rows), sent - needed, is_queried, taps_s)
         self._slowdown_guard.delay.on_step(carried, now_s)
         self._budget.on_batch(sent, taps_s, now_s)

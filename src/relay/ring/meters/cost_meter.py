@@ -144,10 +144,12 @@ class RecentRows:
     def row_s(self) -> float:
         return self._seconds / self._rows if self._rows else math.inf
 
-    def observe(self, rows: int, seconds: float) -> None:
+    def observe(self, rows: int, seconds: float, falling_blend: float = _RECENT_BLEND) -> None:
+        """`falling_blend` is the weight of rows that were quicker than the mean."""
         if rows:
-            self._rows += _RECENT_BLEND * (rows - self._rows)
-            self._seconds += _RECENT_BLEND * (seconds - self._seconds)
+            blend = falling_blend if seconds < rows * self.row_s else _RECENT_BLEND
+            self._rows += blend * (rows - self._rows)
+            self._seconds += blend * (seconds - self._seconds)
 
 
 class Rate:

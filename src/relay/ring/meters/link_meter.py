@@ -15,6 +15,8 @@ from relay.ring.meters.cost_meter import LinkCostMeter, RecentRows
 _CLOCK_DRIFT = 1e-3
 _MAX_OVER_RECENT = 2  # Part of a batch's time on the wire may hide in the least delay.
 _PACING_SHARE = 0.5  # A link that is thought to be busier than this sets the ring's pace.
+# Its cost soon falls to what it has shown that it can do, or one stall would leave it idle for seconds.
+_FALLING_BLEND = 0.35
 _JITTER_S = 0.015
 _JUMP_OVER_WIRE = 3
 _JUMP_LASTS_S = 1.0
@@ -87,8 +89,12 @@ class LinkMeter:
         self._most_rows = max(self._most_rows, rows)
         self.queue_s = max(transit_s - self._least_s - (self._jump.height_s if self._jump else 0), 0)
         self._service.observe(rows, service_s)
-        sets_the_pace = wire_s > _PACING_SHARE * gap_s
-        self._recent.observe(rows, service_s if sets_the_pace else _MAX_OVER_RECENT * service_s)
+        if wire_s <= _PACING_SHARE * gap_s:
+            self._recent.observe(rows, _MAX_OVER_RECENT * service_s)
+        elif wire_s <= _JITTER_S:  # If it was quick, that may be luck.
+            self._recent.observe(rows, service_s)
+        else:
+            self._recent.observe(rows, service_s, _FALLING_BLEND)
         self._follow_backlog(rows, gap_s)
         self._transit_s, self._sent_s, self._arrived_s = transit_s, sent_s, now_s
 

@@ -26,6 +26,7 @@ if TYPE_CHECKING:  # It needs Numba, which a front does without.
 
 # Slots granted beyond the text, for drafts: ample while the cache is nearly empty, and otherwise lean.
 AMPLE_SLOTS, LEAN_SLOTS = 512, 96
+_MOST_LEAN_SHARE = 0.2  # Of the capacity. In a tiny cache, more would keep all but one sequence waiting.
 _CHAT_SLOTS = 2048 + LEAN_SLOTS  # No longer text starts on borrowed pages.
 _AMPLE_PAGES = AMPLE_SLOTS // PAGE_SLOTS
 _AMPLE_BELOW = 0.25  # Of the capacity.
@@ -42,6 +43,7 @@ class KvBudget:
         self.capacity_pages, self.granted_pages = capacity_pages, 0
         # A minimum grant makes the limit on sequences follow from the limit on pages.
         self._least_pages = -(-capacity_pages // max_sequences)
+        self._lean_slots = min(LEAN_SLOTS, int(_MOST_LEAN_SHARE * capacity_pages * PAGE_SLOTS))
         self._grants: dict[str, dict[Sequence, int]] = {}  # By tenant, the oldest first.
         self._held: Counter[str] = Counter()
         self._weights: dict[str, float] = {}  # Each tenant's latest.
@@ -70,7 +72,7 @@ class KvBudget:
         return is_small and pages <= min(self.unused_pages, self._pages_for(_CHAT_SLOTS))
 
     def pages_to_start(self, sequence: Sequence) -> int:
-        return self._pages_for(min(sequence.reach + LEAN_SLOTS, sequence.total))
+        return self._pages_for(min(sequence.reach + self._lean_slots, sequence.total))
 
     def protect(self, sequence: Sequence, now_s: float) -> None:
         self._protected[sequence] = now_s, math.inf
@@ -132,7 +134,7 @@ class KvBudget:
         """Only a tree's branches go past its last token, and the last free pages are not for those."""
         is_roomy = self.granted_pages + _AMPLE_PAGES < _AMPLE_BELOW * self.capacity_pages
         most = sequence.limit_slots if self.free_pages >= _AMPLE_PAGES else sequence.total
-        return min(sequence.reach + (AMPLE_SLOTS if is_roomy else LEAN_SLOTS), most)
+        return min(sequence.reach + (AMPLE_SLOTS if is_roomy else self._lean_slots), most)
 
     def is_short(self, sequence: Sequence) -> bool:
         """Whether `grow` has anything to do, which for most tokens it has not."""
@@ -171,7 +173,7 @@ class KvBudget:
 
     def _is_outweighed(self, job: Job) -> bool:
         """Whether another tenant holds clearly more. That one is preempted, so that this one can draft."""
-        ours = (self._held[job.tenant] + pages_for(LEAN_SLOTS)) / job.weight
+        ours = (self._held[job.tenant] + pages_for(self._lean_slots)) / job.weight
         return self._largest(self._preemptible_pages())[1] > _CLEARLY_MORE * ours
 
     def _pages_of(self, sequence: Sequence) -> int:

@@ -44,7 +44,9 @@ _MAX_LINK_DEBT_S = 1.0  # Or small errors would add up over a long flood, and ho
 
 # The price of a draft. See journal/draft-budget.md.
 _PRICE_SCALE = 1.1  # The optimum is flat from 1 to 2.
-_ROWS_A_DRAFTED_TOKEN = 3.5
+# The share of an idle trip that it takes to draft and run a token of each stream. A drafter's row counts for
+# more than a stage's, since all of them fall on the first stage.
+_AMPLE_ROOM, _NO_ROOM, _QUERY_WEIGHT = 0.7, 0.85, 2
 _MIN_PRICE = 0.002
 _MAX_LOAD = 0.98  # Keeps `1 / (1 - load)` finite.
 # A new ring has measured little, and cheap drafts would flood a thin link. So its price starts high, and
@@ -117,11 +119,15 @@ class TokenBudget:
         """What a trip takes with nothing else on the ring."""
         return (self._wire_s if self.trip_s else 0) + self.stages * (self.step_s + self.row_s)
 
-    @property
-    def savable_share(self) -> float:
-        """Of a trip, by drafts that are all right: its time on the wire, if the ring has room for them."""
-        has_room = _ROWS_A_DRAFTED_TOKEN * self.streams * self.row_s * self.last_row_weight < self.idle_trip_s
-        return self._wire_s / self.idle_trip_s if self.trip_s and has_room else 0
+    def savable_share(self, query_rows: float) -> float:
+        """Of a trip, by drafts that are all right: its time on the wire, as far as the ring has room."""
+        if not self.trip_s:
+            return 0
+        taken = (
+            self.streams * self.row_s * (self.token_weight + _QUERY_WEIGHT * query_rows) / self.idle_trip_s
+        )
+        room = min(max((_NO_ROOM - taken) / (_NO_ROOM - _AMPLE_ROOM), 0), 1)
+        return room * self._wire_s / self.idle_trip_s
 
     @property
     def longest_step_s(self) -> float:
@@ -212,7 +218,7 @@ class TokenBudget:
             self.step_s, _FETCH_SHARE * self._efficient_rows * self.row_s, _MIN_STEP_S / _STEP_RATIO
         )
         best_s = math.sqrt(fixed_s * work_rows * self.row_s / max(self.stages - 1, 1))
-        chunk_s = min(best_s, max(self._max_chunk_s, _MAX_STEP_RATIO * self.step_s))
+        chunk_s = min(best_s, max(self._max_chunk_s - self.step_s, _MAX_STEP_RATIO * self.step_s))
         return min(max(int(chunk_s / (weight * self.row_s)), _MIN_STEP_ROWS), self._max_chunk_rows)
 
     def room(self, step_rows: int, now_s: float) -> int:

@@ -24,7 +24,8 @@ _CHEAP_NOTING_SHARE = 0.035
 # So its cost is divided by those, down to this share.
 _QUERY_DISCOUNT = 0.3
 _LEAST_QUERIED = 1.3  # Times the price. A row that gains less than this seldom has a child worth sending.
-_PROVEN_HIT_RATE = 0.5  # The guards give no credit to a drafter that is right less often.
+# The guards give no credit to a drafter that is right less often. It is asked only where n-grams are unsure.
+_PROVEN_HIT_RATE = 0.35
 _GOOD_HIT_RATE = 0.25  # A drafter that is right less often never holds up a step.
 _POOR_HIT_RATE = 0.15  # Below this it *rests*, unless its hits would repay a pass on a single row.
 _RECORD_FADE = 0.99  # With each draft. Time forgives nothing, or every pause would start the trial again.
@@ -75,7 +76,7 @@ class DraftBudget:
         self._asked_s = -math.inf  # When the drafter was last run.
 
     def plan(self, forest: Forest, terms: Terms, ahead: DraftAhead | None) -> DraftPlan:
-        terms = terms._replace(rules=RULES)
+        terms = terms._replace(rules=RULES, usual_speed=forest.usual_speed(terms.mean_speed, terms.now_s))
         # The fairness boost lowers the price for slow streams. So before drafting is switched off for all,
         # look at the price that the slowest one would pay.
         price = forest.least_price(terms) if terms.price >= _QUERY_PRICE else terms.price
@@ -86,14 +87,16 @@ class DraftBudget:
         pass_cost = terms.price * ((self._query_rows or 0) + self._note_rows) * (1 + terms.fixed_rows)
         is_resting = self._hit_rate < min(pass_cost, _POOR_HIT_RATE)
         terms = terms._replace(has_drafter=may_query and not is_resting and self._surplus > 0)
+        ahead = ahead if may_query and self._hit_rate >= _GOOD_HIT_RATE else None
         if price < 1 and terms.room > 0:
+            if ahead:
+                terms = terms._replace(room=self._grow_ahead(forest, terms._replace(is_ahead=True), ahead))
             terms = terms._replace(room=forest.grow_best_first(terms))
-            if may_query and self._hit_rate >= _GOOD_HIT_RATE and ahead:
-                self._grow_deeper(forest, terms, ahead)
         drafts, queries = forest.drafts(), None
         tapped: Container[int | None] = ()
         if may_query:
-            queries = None if is_resting else self._queries(forest, terms)
+            has_had_its_pass = ahead and not self._is_cheap(passes=1)
+            queries = None if is_resting or has_had_its_pass else self._queries(forest, terms)
             queries = queries or self._probe(forest, terms)
             tapped = (self._probed,) if is_resting else forest
         noting = self._notes_cheaply(price) or terms.has_drafter or queries is not None
@@ -102,21 +105,26 @@ class DraftBudget:
     def _notes_cheaply(self, price: float) -> bool:
         return min(price, 1) * self._note_rows <= _CHEAP_NOTING_SHARE
 
-    def _grow_deeper(self, forest: Forest, terms: Terms, ahead: DraftAhead) -> None:
-        """A level that waits for the next step is late by that step. One drafted now, only by a pass.
+    def _is_cheap(self, passes: int) -> bool:
+        return passes * (self._query_rows or 0) <= _AHEAD_SHARE
 
-        It also shares this step's reading of the KV cache. At a long context that alone repays a dear pass.
+    def _grow_ahead(self, forest: Forest, terms: Terms, ahead: DraftAhead) -> int:
+        """Returns the room that is left. A draft that waits for the next step is late by that step.
+
+        One drafted now is late only by a pass, and shares this step's reading of the KV cache. So even a dear
+        drafter makes its one pass now. At a long context, that reading repays further passes too.
         """
-        assert self._query_rows
         pass_rows, _ = self._cost(terms)
+        terms = terms._replace(room=forest.grow_best_first(terms))
         for level in range(self._levels_ahead):
-            if terms.room <= 0 or not (queries := self._queries(forest, terms._replace(read_share=0.0))):
+            if terms.room <= 0 or not (queries := self._queries(forest, terms)):
                 break
             spared_rows = _SPARING_SHARE * terms.read_share * queries.read_slots
-            if (level + 1) * self._query_rows > _AHEAD_SHARE and spared_rows < pass_rows:
+            if level and not self._is_cheap(passes=level + 1) and spared_rows < pass_rows:
                 break
             forest.take_candidates(queries, ahead(queries))
             terms = terms._replace(room=forest.grow_best_first(terms))
+        return terms.room
 
     def _cost(self, terms: Terms) -> tuple[float, float]:
         """Of the drafter, in rows: a pass, and each row of it. Its weights show the least that it can be."""

@@ -34,7 +34,7 @@ from relay.speculation.tree.nodes import (
     take_candidates,
 )
 from relay.speculation.tree.queries import QUERY, Queries, Records, choose_queries
-from relay.speculation.tree.selection import Terms, greatest_boost, grow_best_first, grow_chains
+from relay.speculation.tree.selection import Terms, greatest_boost, grow_best_first, grow_chains, usual_speed
 from relay.speculation.tree.weights import Owner, draft_weights
 
 MAX_QUERIES = 4096
@@ -71,6 +71,7 @@ class Forest:
         """`constraints` are needed if any sequence has a grammar."""
         self._constraints = constraints
         self._limits: dict[int, Table] = {}  # Writable views of each tree's `limit_slots`...
+        self._outlooks: dict[int, NDArray[np.float64]] = {}  # ...of its `outlook`...
         self._savings: dict[int, NDArray[np.float64]] = {}  # ...and of its `saved_s`.
         self._missed: dict[int, list[int]] | None = None  # The tokens since the trees were left alone.
         self._guides: dict[int, GrammarGuide] = {}
@@ -113,7 +114,7 @@ class Forest:
             self._trees = _make_trees(sequence, tree)
         _put(self._trees, sequence, tree)
         self._samplings[sequence], self._limits[sequence] = info.sampling, tree.state["limit_slots"]
-        self._savings[sequence] = tree.state["saved_s"]
+        self._savings[sequence], self._outlooks[sequence] = tree.state["saved_s"], tree.state["outlook"]
         self._weights[sequence] = _Weight(Owner(info.tenant, info.weight), tree.state["weight"])
         self._reweigh()
         if (grammar := info.sampling.grammar) is not None:
@@ -128,7 +129,8 @@ class Forest:
         if self._samplings.pop(sequence, None):
             _remove(self._trees, sequence)
             self._guides.pop(sequence, None)
-            del self._limits[sequence], self._savings[sequence], self._weights[sequence]
+            del self._limits[sequence], self._savings[sequence], self._outlooks[sequence]
+            del self._weights[sequence]
             self._reweigh()
             if self._missed:
                 self._missed.pop(sequence, None)
@@ -139,6 +141,10 @@ class Forest:
             return 0.0
         saved_s, savings[0] = savings.item(), 0
         return saved_s
+
+    def outlook(self, sequence: int) -> float:
+        """How well the sequence's recent tokens could be guessed, from zero to one."""
+        return self._outlooks[sequence].item() if sequence in self._outlooks else 0.0
 
     def rest(self) -> None:
         """Once the rows in flight are back, leave the trees alone until the next `begin_step`."""
@@ -179,6 +185,9 @@ class Forest:
         _begin_step(self._trees, _table(roots.items()), float(now_s))
         for sequence in self._guides.keys() & roots.keys():
             self._guides[sequence].plant()
+
+    def usual_speed(self, mean_speed: float, now_s: float) -> float:
+        return usual_speed(self._trees, mean_speed, now_s)
 
     def least_price(self, terms: Terms) -> float:
         """The price as the slowest stream sees it, which has the largest fairness boost."""

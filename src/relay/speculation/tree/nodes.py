@@ -40,8 +40,11 @@ from relay.speculation.tree.acceptance import (
 
 TREE_SLOTS = 512  # The most slots from the root to the newest draft. Nodes are a ring buffer.
 MAX_FORCED = 3
-_SPEED_SPAN_S = 2.0
+_SPEED_SPAN_S = 10.0  # Over less, a run of easy tokens would be braked, though its drafts are the cheapest.
 _MIN_DOUBT, _MIN_PROBABILITY = 0.01, 0.004
+# A stream's outlook begins at this, which weighs as much as so many tokens. It drifts back there while the
+# drafter is not asked, or one hard passage would be held against the stream for the rest of its answer.
+_USUAL_OUTLOOK, _USUAL_TOKENS, _OUTLOOK_FADE = 0.6, 2, 0.92
 
 _NODE = np.dtype(
     [
@@ -83,6 +86,8 @@ _STATE = np.dtype(
         ("speed_at_s", "f8"),
         ("unseen", "f8"),  # The share of that mean which is still a guess: the ring's mean fills it in.
         ("saved_s", "f8"),  # By how long its accepted drafts have left before their verdicts came, in all.
+        ("outlook", "f8"),  # The share of its recent tokens that were, or could have been, drafted...
+        ("evidence", "f8"),  # ...and how many tokens that rests on.
     ],
     align=True,
 )
@@ -123,6 +128,7 @@ def make_tree(info: SequenceInfo, acceptance: AcceptanceStats) -> Tree:
     state = np.zeros(1, _STATE)
     state["total"], state["limit_slots"], state["speed_at_s"] = info.total, info.limit_slots, math.inf
     state["unseen"], state["weight"] = 1, info.weight
+    state["outlook"] = _USUAL_OUTLOOK
     state["tenant"] = int.from_bytes(blake2b(info.tenant.encode(), digest_size=7).digest())
     return Tree(np.zeros(TREE_SLOTS, _NODE), state, ngrams, acceptance)
 
@@ -305,16 +311,27 @@ def commit(tree: Tree, token: int, now_s: float) -> bool:
     append(tree.ngrams, token)
     if not state.has_root:
         return False
-    _learn(tree, node_at(tree, state.root), token)
+    root = node_at(tree, state.root)
+    _learn(tree, root, token)
     drafted = False
     for slot in range(state.root + 1, state.stop):
         node = node_at(tree, slot)
         if node.parent == state.root and node.token == token:
             state.root, state.saved_s = slot, state.saved_s + now_s - node.sent_s
+            _update_outlook(state, 1.0, True)
             return True
         drafted |= node.parent == state.root
     state.has_root = False
+    _update_outlook(state, 0.0 if drafted else 1 - doubt(root), root.queried > 0)
     return drafted
+
+
+@inline
+def _update_outlook(state: State, chance: float, is_known: bool) -> None:
+    surplus = (state.outlook - _USUAL_OUTLOOK) * (state.evidence + _USUAL_TOKENS) * _OUTLOOK_FADE
+    state.evidence = state.evidence * _OUTLOOK_FADE + is_known
+    surplus += is_known * (chance - _USUAL_OUTLOOK)
+    state.outlook = _USUAL_OUTLOOK + surplus / (state.evidence + _USUAL_TOKENS)
 
 
 @inner

@@ -62,17 +62,18 @@ class Queries(NamedTuple):
 def choose_queries(
     trees: Trees, terms: Terms, row_cost: float, least_gain: float, queries: Records
 ) -> tuple[int, float, int]:
-    """Fill `queries` from this step's rows. Returns their count, their gain, and how many were considered."""
+    """Fill `queries` from the rows in reach. Returns their count, their gain, and how many there were."""
     count, whole_gain, offered = 0, 0.0, 0
     for sequence, tree in trees.items():
         state = tree.state[0]
-        for slot in range(state.fresh, state.stop if state.has_root else 0):
+        for slot in range(state.root if terms.is_ahead else state.fresh, state.stop if state.has_root else 0):
             node = node_at(tree, slot)
             if node.queried or not can_grow(tree, node) or count == len(queries):
                 continue
             offered += 1
             if_certain = gain_after(tree, node, terms)
-            weight = slot_weight(node.position, terms.far_share) + node.position * terms.read_share
+            is_alone = not terms.is_ahead or state.fresh == state.stop  # Of its child, as in `draft_weight`.
+            weight = slot_weight(node.position, terms.far_share) + is_alone * node.position * terms.read_share
             gain = (if_certain - terms.price * weight) * doubt(node) - row_cost
             if gain > 0 and if_certain >= least_gain * weight:
                 query = queries[count]

@@ -2,8 +2,8 @@
 
 A candidate's *expected gain*, in tokens, is the probability that it and all its ancestors are accepted. It is
 discounted if the candidate leaves long after its parent, because the parent's verdict will soon bring the
-same token for nothing. It is boosted for slow streams, and by its tenant's weight. When room is short, each
-draft that a tenant has placed lowers the priority of its next.
+same token for nothing. It is boosted for slow streams and braked for fast ones, and scaled by its tenant's
+weight. When room is short, each draft that a tenant has placed lowers the priority of its next.
 """
 
 import heapq
@@ -38,7 +38,10 @@ class Rules(NamedTuple):
     max_depth: int = 192
     max_in_window: int = 48
     max_children: int = 4  # Of one node.
+    # A stream pays the price of the load times this power of its relative speed, within these two limits.
+    fairness: float = 2.0
     max_boost: float = 8.0
+    max_brake: float = 4.0
     haste: float = 0.05  # The tokens that a correct draft gains by leaving one step sooner.
     # How fast a late draft loses its gain. At two, the gain is gone once the draft is late by half the time
     # between its stream's tokens, since its parent's verdict is then near.
@@ -70,6 +73,8 @@ class Terms(NamedTuple):
     pass_rows: float = 0.0
     query_rows: float = 0.0
     tokens_a_trip: float = 1.0  # Of the average stream.
+    is_ahead: bool = False  # The drafter is about to run before this step, and may be asked of any row.
+    usual_speed: float = 0.0  # As `mean_speed`, but over the span of each stream's own `speed`.
 
 
 @brief
@@ -140,14 +145,14 @@ def _best_unsent_probability(node: Node) -> float:
 
 @inline
 def _fairness_boost(tree: Tree, terms: Terms) -> float:
-    """The fairness boost, by which a stream slower than the mean has its gains multiplied.
+    """The fairness boost, by which a stream's gains are multiplied: over one if it is slower than the mean.
 
     It protects the slowest streams when rows are scarce, and keeps predictable streams from taking all
     drafts. It does not apply against the part of the price that is due to waiting prompts. A stream that is
     catching up is spared the slowdown guard's charge.
     """
-    relative = speed(tree, terms.mean_speed, terms.now_s) / terms.mean_speed if terms.mean_speed else 1.0
-    relative = min(max(relative, 1 / terms.rules.max_boost), 1)
+    relative = speed(tree, terms.mean_speed, terms.now_s) / terms.usual_speed if terms.usual_speed else 1.0
+    relative = min(max(relative**terms.rules.fairness, 1 / terms.rules.max_boost), terms.rules.max_brake)
     waived_share = terms.floor_share if tree.state[0].is_catching_up else 0.0
     return 1 / (
         terms.load_share * relative / _weight_boost(tree, terms) + 1 - terms.load_share - waived_share
@@ -161,6 +166,14 @@ def _weight_boost(tree: Tree, terms: Terms) -> float:
     if weight > 1:
         return min(float(weight**rules.weight_power), rules.max_weight_boost)
     return 1.0 if tree.state[0].is_catching_up else max(weight, 1 / rules.max_boost)
+
+
+@brief
+def usual_speed(trees: Trees, mean_speed: float, now_s: float) -> float:
+    total = 0.0
+    for tree in trees.values():
+        total += speed(tree, mean_speed, now_s)
+    return total / len(trees)
 
 
 @brief
@@ -195,7 +208,7 @@ def _offer_after(tree: Tree, sequence: int, slot: int, terms: Terms, heap: list[
     """Push onto `heap` those of this node's unsent candidates that are worth the price."""
     node = node_at(tree, slot)
     gain = gain_after(tree, node, terms) / draft_weight(tree, node.position, terms)
-    unasked = terms.has_drafter and slot >= tree.state[0].fresh and not node.queried
+    unasked = terms.has_drafter and (terms.is_ahead or slot >= tree.state[0].fresh) and not node.queried
     for rank in range(node.candidates):
         probability = node.probabilities[rank]
         # An unsure n-gram candidate waits for the drafter's opinion. Waiting loses a step if the candidate is

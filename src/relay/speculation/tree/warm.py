@@ -14,6 +14,7 @@ def warm() -> None:
     forest.add(0, SequenceInfo("", Sampling(0), text=[0], prompt_length=1, total=8, limit_slots=8))
     forest.begin_step({0: 0}, now_s=0.0)
     terms = Terms(0.1, 1.0, 0.0, room=1, step_s=0.0, mean_speed=0.0, now_s=0.0)
+    forest.usual_speed(terms.mean_speed, terms.now_s)
     forest.least_price(terms)
     forest.grow_best_first(terms)
     forest.grow_chains(length=1, room=1, now_s=0.0)

@@ -7,11 +7,12 @@ and not drawn, and all share one copy of the model's files.
 Every start founds a new cluster, since the last run's machines may not be this one's. Only the keys stay.
 """
 
+import asyncio
 import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future
-from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext
+from contextlib import AbstractContextManager, ExitStack, closing, contextmanager, nullcontext, suppress
 from dataclasses import fields, replace
 from functools import partial
 from itertools import chain
@@ -25,7 +26,7 @@ from relay.agent import startup
 from relay.agent.agent import GATEWAY_GRACE_S, Agent
 from relay.agent.host.child import Child
 from relay.agent.host.network import Listeners
-from relay.agent.host.preflight import check_api, check_serving
+from relay.agent.host.preflight import check_api, check_serving, on_this_machine
 from relay.agent.host.state_folder import TOPOLOGY, StateFolder
 from relay.agent.roster.first_keys import gather_keys, make_first_keys
 from relay.agent.roster.operator_actions import new_token
@@ -103,7 +104,9 @@ class Supervisor:
         # In one process, or every node would compile the same kernels at the same time.
         self._warming = self._group.spawn([*PYTHON, "-c", _WARM], self._log("kernels"), NODE_ENVIRONMENT)
         self._hosts: list[EmulatedHost] = []
-        self._agents: list[tuple[Agent, threading.Thread]] = []
+        self._agents: list[Agent] = []
+        # Each runs an event loop, and must end before Python does: uvloop crashes if it is woken after that.
+        self._threads: list[threading.Thread] = []
         self._failures: list[Exception] = []  # Of agents that have given up.
 
     @property
@@ -217,7 +220,8 @@ class Supervisor:
                     self._places.entered(role.site) if self.options.wan else nullcontext(),
                     set_up(node=node, compute=role.compute, terminal=terminal, group=self._group) as agent,
                 ):
-                    self._agents.append((agent, threading.current_thread()))
+                    self._agents.append(agent)
+                    self._threads.append(threading.current_thread())
                     uvloop.run(agent.run(partial(self._take_over, role, agent, listening)))
             except Exception as error:
                 self._failures.append(error)
@@ -264,19 +268,32 @@ class Supervisor:
         self.services["emulator"] = Service(
             NodeState("emulator", "emulator", self._profile.sites[0], None, None), child
         )
-        threading.Thread(target=uvloop.run, args=(child.keep(command, lambda _: None),), daemon=True).start()
+
+        async def keep_until_closed() -> None:
+            keeping = asyncio.create_task(child.keep(command, lambda _: None))
+            # Not on a thread of the loop's, for which Python would wait even if `close` was never reached.
+            while not self._group.closed.is_set():  # noqa: ASYNC110
+                await asyncio.sleep(POLL_S)
+            keeping.cancel()
+
+        thread = threading.Thread(
+            target=uvloop.run, args=(keep_until_closed(),), name="emulator", daemon=True
+        )
+        thread.start()
+        self._threads.append(thread)
 
     def close(self) -> None:
-        for agent, _ in self._agents:
+        for agent in self._agents:
             agent.stop()
         owing = [each.child.process for each in list(self.services.values()) if each.child.grace_s]
-        wait_until(lambda: all(each.poll() is not None for each in owing if each), GATEWAY_GRACE_S)
+        with suppress(SystemExit):  # A second Ctrl-C ends this wait, and not what follows.
+            wait_until(lambda: all(each.poll() is not None for each in owing if each), GATEWAY_GRACE_S)
         for service in list(self.services.values()):
             service.child.is_held = True
         self._group.close()
-        for agent, _ in self._agents:
+        for agent in self._agents:
             agent.stop()
-        for _, thread in self._agents:
+        for thread in self._threads:
             thread.join(STOP_TIMEOUT_S)
         self._ports.close()
         self.emulator_socket.unlink(missing_ok=True)
@@ -286,8 +303,11 @@ class Supervisor:
 def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
     """Yields once the cluster is healthy, and ends every process on the way out."""
     profile = load_profile(options.profile)
+    model, hub_id = on_this_machine(options.model, terminal)
+    options = replace(options, model=model, served_model_name=options.served_model_name or hub_id)
     checkpoint = _open_model(options)
-    stages = min(len(profile.sites), checkpoint.config.layers) if options.stages is None else options.stages
+    most_stages = len(checkpoint.config.stage_starts)
+    stages = min(len(profile.sites), most_stages) if options.stages is None else options.stages
     options = with_draft_model(options, checkpoint, stages, terminal)
     check_api(options)
     check_serving(checkpoint, options, stages, terminal.say)

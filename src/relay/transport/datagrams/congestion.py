@@ -5,7 +5,7 @@ And congestion loss goes away when we send less, so whatever is still lost just 
 Loss beyond that shrinks the congestion window, as in TCP. With no queue the window grows quickly, except near
 where it last met a limit. With a queue that has overflowed it grows more slowly than TCP's, or not at all.
 
-It decides once a *round*: a round trip's worth of acks.
+It decides once a *round*: a round trip's worth of acks. That is too few to judge a `ThinPath` by.
 """
 
 import math
@@ -14,11 +14,10 @@ from statistics import median_low
 from typing import NamedTuple
 
 from relay.transport.datagrams.path_estimates import BaseDelay, Bottleneck
-from relay.transport.datagrams.trickle import Trickle
+from relay.transport.datagrams.thin_path import SMALL_WINDOW_BYTES, ThinPath
 
 INITIAL_WINDOW_BYTES = 512 << 10  # Paced. A replaced stage needs its links at full speed at once.
-MIN_WINDOW_BYTES, MAX_WINDOW_BYTES = 3 << 10, 64 << 20
-SMALL_WINDOW_BYTES = 48 << 10  # Only a path that overflows round after round gets less.
+MAX_WINDOW_BYTES = 64 << 20
 QUEUE_S = 0.015  # Less than this may be jitter.
 
 _MIN_BURST_BYTES, _MAX_BURST_BYTES = 3 << 10, 256 << 10
@@ -33,8 +32,7 @@ _MIN_PACING_ROUND_S = 0.005
 _BACK_OFF, _DEEPEST_BACK_OFF = 0.7, 0.5
 _BULK_BACK_OFF, _BULK_GROWTH = 0.8, 1.15
 _SLOW_GROWTH_BYTES, _UNSURE_GROWTH = 1000, 0.1
-_MAX_RANDOM_LOSS, _POLICED_LOSS = 0.25, 0.5  # A path with no buffer shows that it is full only by loss.
-_LIGHT_BYTES = 16 << 10  # In flight.
+_MAX_RANDOM_LOSS = 0.25
 _FAIR_QUEUE_BYTES = 48 << 10  # While less of a queue than this is ours, it is others who should back off.
 # Without a queue of ours, loss counts as congestion only this far above the usual. That catches policers and
 # very short buffers.
@@ -69,7 +67,7 @@ class Congestion:
         self.round_trip_s = 0.0
         self.queue_s = 0.0
         self.is_bulk = False  # What is being sent can wait, so it goes smoothly, by the smaller window.
-        self.bottleneck, self.trickle = Bottleneck(), Trickle()
+        self.bottleneck, self.thin_path = Bottleneck(), ThinPath(now_s)
         self._round = Round(now_s)
         self._base_delay = BaseDelay(now_s)
         self._random_loss = 0.0
@@ -82,13 +80,12 @@ class Congestion:
     def _is_near_limit(self) -> bool:
         return self.window_bytes < 1.5 * self._limit_bytes < math.inf
 
-    @property
-    def _is_trickle(self) -> bool:
-        return self.trickle.overflows or self.window_bytes < SMALL_WINDOW_BYTES
+    def most_flying_bytes(self, *, is_bulk: bool) -> int:
+        return int(min(self.bulk_window_bytes if is_bulk else self.window_bytes, self.thin_path.window_bytes))
 
     @property
     def paced_window_bytes(self) -> int:
-        return self.bulk_window_bytes if self.is_bulk else self.window_bytes
+        return self.most_flying_bytes(is_bulk=self.is_bulk)
 
     @property
     def block_bytes(self) -> int:
@@ -97,11 +94,10 @@ class Congestion:
 
     @property
     def burst_bytes(self) -> int:
-        if self._is_trickle:
-            return _MIN_BLOCK_BYTES
         is_gentle = self.is_bulk or self._is_near_limit or self.bottleneck.is_known
         share_bytes = self.paced_window_bytes // (32 if is_gentle else 4)
-        return min(max(share_bytes, int(_TIMER_S * self._bytes_per_s), _MIN_BURST_BYTES), _MAX_BURST_BYTES)
+        least_bytes = min(_MIN_BURST_BYTES, self.paced_window_bytes // 8)
+        return min(max(share_bytes, int(_TIMER_S * self._bytes_per_s), least_bytes), _MAX_BURST_BYTES)
 
     @property
     def release_s(self) -> float:
@@ -111,9 +107,13 @@ class Congestion:
     @property
     def _bytes_per_s(self) -> float:
         gain = _PROBING_GAIN if self.is_bulk or self._is_near_limit else 4
-        least_bytes = min(self.window_bytes, SMALL_WINDOW_BYTES)
-        most_bytes = max(_PROBING_GAIN * self.bottleneck.bytes_per_s * self._pacing_round_s, least_bytes)
-        return min(gain * self.paced_window_bytes, most_bytes) / self._pacing_round_s
+        most_bytes = max(
+            _PROBING_GAIN * self.bottleneck.bytes_per_s * self._pacing_round_s, SMALL_WINDOW_BYTES
+        )
+        return (
+            min(gain * self.paced_window_bytes, most_bytes, self.thin_path.window_bytes)
+            / self._pacing_round_s
+        )
 
     @property
     def _pacing_round_s(self) -> float:
@@ -124,6 +124,7 @@ class Congestion:
         self._round.peak_bytes = max(self._round.peak_bytes, flying_bytes)
 
     def on_fates(self, packets: int, lost_runs: list[int], sent_s: float) -> None:
+        self.thin_path.count(packets, sum(lost_runs))
         if sent_s > self._backed_off_s:  # Losses from before the last back-off have been acted on.
             self._round.packets += packets
             self._round.lost_runs += lost_runs
@@ -153,8 +154,7 @@ class Congestion:
 
     def _end_round(self, ended: Round, now_s: float) -> None:
         trial, self._tentative = self._tentative, None
-        may_be_full = self.queue_s > QUEUE_S or ended.lost_share > _POLICED_LOSS
-        self.trickle.observe(ended.packets, sum(ended.lost_runs) * may_be_full, self.queue_s, now_s)
+        self.thin_path.judge(self.bottleneck.recent_bytes_per_s, self.round_trip_s, self.queue_s, now_s)
         if trial and self.queue_s <= QUEUE_S and trial.lost_share / 2 < ended.lost_share < _MAX_RANDOM_LOSS:
             # The loss has outlasted our backing off, so it is the path's own.
             self._random_loss = min(ended.lost_share, trial.lost_share)
@@ -167,17 +167,14 @@ class Congestion:
 
     def _is_our_queue(self, ended: Round) -> bool:
         queued_bytes = ended.peak_bytes * self.queue_s / self._pacing_round_s
-        return self.queue_s > QUEUE_S and (queued_bytes > _FAIR_QUEUE_BYTES or self._is_trickle)
+        return self.queue_s > QUEUE_S and queued_bytes > _FAIR_QUEUE_BYTES
 
     def _adjust(self, ended: Round, now_s: float) -> None:
         has_queue = self.queue_s > QUEUE_S
         is_our_queue = self._is_our_queue(ended)
         was_limited = ended.peak_bytes >= 0.9 * self.window_bytes or (has_queue and self.bottleneck.is_known)
-        excused = 0 if self.trickle.overflows else self._excused_losses(ended.packets, is_our_queue)
-        is_congested = sum(ended.lost_runs) > excused
+        is_congested = sum(ended.lost_runs) > self._excused_losses(ended.packets, is_our_queue)
         ended.overflowed = (has_queue or is_congested) and (was_limited or is_our_queue)
-        if ended.peak_bytes < _LIGHT_BYTES:  # It sends too little to fill a path, but others may.
-            ended.overflowed = is_congested and (ended.overflowed or ended.lost_share > _MAX_RANDOM_LOSS)
         if ended.lost_share < self._random_loss or not (is_congested or is_our_queue or was_limited):
             self._random_loss += (ended.lost_share - self._random_loss) / 16
         if is_congested:
@@ -208,10 +205,5 @@ class Congestion:
             self.bottleneck.on_overflow(now_s)
         share = min(max(0.8 * got_through_bytes / self.window_bytes, _DEEPEST_BACK_OFF), _BACK_OFF)
         self._tentative = _BackOff(self.window_bytes, self._limit_bytes, ended.lost_share)
-        if self.trickle.overflows:  # It may have used only a little of its window.
-            self.window_bytes = max(int(min(share * self.window_bytes, got_through_bytes)), MIN_WINDOW_BYTES)
-        else:
-            self.window_bytes = max(
-                int(share * self.window_bytes), min(self.window_bytes, SMALL_WINDOW_BYTES)
-            )
+        self.window_bytes = max(int(share * self.window_bytes), SMALL_WINDOW_BYTES)
         self._limit_bytes, self._backed_off_s = max(got_through_bytes, self.window_bytes), now_s

@@ -19,6 +19,7 @@ from relay.transport.datagrams.lanes import FrameQueue, Priority
 from relay.transport.datagrams.prober import Prober
 from relay.transport.datagrams.receiver import Receiver
 from relay.transport.datagrams.sender import Sender
+from relay.transport.datagrams.thin_path import PATIENCE_S
 from relay.transport.frames import FrameError
 
 STREAM_BLOCK_BYTES = 32 << 10
@@ -61,7 +62,9 @@ class Link:
         self._next_block = 0  # ...and from this one on, they have yet to go by the present way.
         self._owes_delivered = False
         self._stream_round_trip_s = 0.0
+        self._arrived_bytes = 0  # In packets, by the other end's count.
         self.is_by_trunk = False
+        self.gets_through_until_s = -math.inf  # It is taken to, since something has arrived.
 
     @property
     def delivered(self) -> int:
@@ -80,6 +83,16 @@ class Link:
     @property
     def round_trip_s(self) -> float:
         return self._sender.congestion.round_trip_s if self._sends_shards else self._stream_round_trip_s
+
+    @property
+    def is_thin(self) -> bool:
+        return self._sends_shards and self._sender.congestion.thin_path.has_overflowed
+
+    @property
+    def clearing_s(self) -> float:
+        """How long a thin path will take over all that has yet to be delivered. Zero on any other."""
+        bytes_per_s = self.is_thin and self._sender.congestion.bottleneck.recent_bytes_per_s
+        return (self.undelivered_bytes + self.waiting_bytes) / bytes_per_s if bytes_per_s else 0
 
     @property
     def _sends_shards(self) -> bool:
@@ -133,8 +146,10 @@ class Link:
                 self._receiver.put_block(number, block)
                 self._owes_delivered = True
             case Delivered(next_block):
+                self._prober.on_other_way_working()
                 if newest := self._kept.get(next_block - 1):
                     self._stream_round_trip_s = now_s - newest.cut_s
+                    self.gets_through_until_s = now_s + PATIENCE_S
                 self._release(next_block)
         return self._receiver.take_frames(max_chunks)
 
@@ -159,6 +174,8 @@ class Link:
     def _on_ack(self, ack: formats.Ack, now_s: float) -> None:
         self._release(ack.next_block)
         self._sender.on_ack(ack, now_s)
+        if ack.received_bytes > self._arrived_bytes:
+            self._arrived_bytes, self.gets_through_until_s = ack.received_bytes, now_s + PATIENCE_S
         was_up = self._prober.packet_bytes
         self._prober.on_answer(ack.probe_bytes, now_s)
         if self._sends_shards and not was_up:
@@ -223,13 +240,12 @@ class Link:
     @property
     def _has_burst(self) -> bool:
         sender = self._sender
-        has_room = self._sends_shards and sender.flying_bytes < sender.congestion.window_bytes
+        has_room = self._sends_shards and sender.has_room(is_bulk=False)
         return has_room and (sender.has_shards_due or self._has_block(self._open_lanes))
 
     @property
     def _open_lanes(self) -> Priority:
-        has_room = self._sender.flying_bytes < self._sender.congestion.bulk_window_bytes
-        return Priority.BULK if has_room else Priority.NORMAL
+        return Priority.BULK if self._sender.has_room(is_bulk=True) else Priority.NORMAL
 
     def _has_block(self, down_to: Priority) -> bool:
         is_kept = self._next_block in self._kept

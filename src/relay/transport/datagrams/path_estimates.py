@@ -9,7 +9,7 @@ _REMEMBERED_S = 30.0
 _SPAN_S = 15.0  # The least is remembered for this long, or up to twice as long.
 # A rise of more than this between two acks is a change of route. A queue of ours grows more gradually...
 _JUMP_S = 0.04
-_JUMPS_APART_S = 3.0  # ...but on a trickle, where one packet may take as long. There it jumps all the time.
+_JUMPS_APART_S = 3.0  # ...but on a thin path, where one packet may take as long. There it keeps jumping.
 
 
 class Bottleneck:

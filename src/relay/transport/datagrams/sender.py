@@ -9,6 +9,7 @@ from relay.transport.datagrams.encryption import OVERHEAD_BYTES, Cipher
 from relay.transport.datagrams.flight import Burst, Flight
 from relay.transport.datagrams.formats import PROBE, SHARD, SHARD_HEADER, UNSEEN, Ack
 from relay.transport.datagrams.loss import LossMeter
+from relay.transport.datagrams.thin_path import PATIENCE_S
 
 _MAX_PARITY_SHARDS = parity.MAX_SHARDS - parity.MAX_DATA_SHARDS
 _MIN_STALL_S = 0.4  # Half the silence after which a stage is suspected.
@@ -53,6 +54,9 @@ class Sender:
     def flying_bytes(self) -> int:
         return self._flight.flying_bytes
 
+    def has_room(self, *, is_bulk: bool) -> bool:
+        return self.flying_bytes < self.congestion.most_flying_bytes(is_bulk=is_bulk)
+
     @property
     def has_shards_due(self) -> bool:
         return bool(self._due)
@@ -60,9 +64,10 @@ class Sender:
     @property
     def stalled_s(self) -> float:
         """When the path is to be given up, unless the oldest block gets further."""
-        timeout_s = max(_STALL_ROUND_TRIPS * self.congestion.round_trip_s, _MIN_STALL_S)
+        least_s = 2 * PATIENCE_S if self.congestion.thin_path.has_overflowed else _MIN_STALL_S
+        timeout_s = max(_STALL_ROUND_TRIPS * self.congestion.round_trip_s, least_s)
         # Parity of blocks that have arrived can fill the window, and then no new block starts the timer.
-        is_waiting = self._blocks or self.flying_bytes >= self.congestion.bulk_window_bytes
+        is_waiting = self._blocks or not self.has_room(is_bulk=True)
         return self._progress_s + timeout_s if is_waiting else math.inf
 
     @property
@@ -79,8 +84,8 @@ class Sender:
         self._make_due(number, count, now_s)
 
     def _make_due(self, number: int, needed: int, now_s: float) -> None:
-        is_full = self.congestion.trickle.is_full(now_s)
-        spare = 0 if is_full else min(self.loss.parity_for(needed), _MAX_PARITY_SHARDS)
+        is_thin = self.congestion.thin_path.is_thin(now_s)
+        spare = 0 if is_thin else min(self.loss.parity_for(needed), _MAX_PARITY_SHARDS)
         self._due[number] = self._blocks[number].next_indices(needed + spare)
         self.totals.data_packets += needed
         self.totals.parity_packets += spare
@@ -120,7 +125,7 @@ class Sender:
         round_trip_s, acked_bytes = max(now_s - sent_s - ack.held_s, 0), flying_bytes - self.flying_bytes
         if ended := self.congestion.on_ack(round_trip_s, ack.arrived_s - sent_s, acked_bytes, now_s):
             self.loss.observe(ended.packets, ended.lost_runs, now_s, overflowed=ended.overflowed)
-            if self.congestion.trickle.is_full(now_s):
+            if self.congestion.thin_path.is_thin(now_s):
                 self.loss.forget()
         if (progress := (ack.next_block, ack.missing[:1].strip(bytes([UNSEEN])))) != self._progress:
             self._progress, self._progress_s = progress, now_s

@@ -3,6 +3,9 @@
 A sound link on its own sockets costs nothing here. Once a block is late, or while the link goes another way,
 it probes all ways at once, in *rounds*. They are timed together, so a peer that is busy or paused makes all
 of them slow and moves nothing.
+
+A way that the link fills looks slower than an idle one, however thin that is. So a move from the direct way
+is a *trial*. If the slowness comes along, the link goes back, and stays for as long as it gets through.
 """
 
 import math
@@ -21,9 +24,10 @@ BUSY_ROUNDS, BUSY_REST_S = 2, 3.0
 # Once a direct way has failed, another is taken by choice only if it has been sound for this long. That
 # doubles each time the direct way soon fails again.
 FIRST_HOLD_S, LONGEST_HOLD_S, RELAPSE_S = 10.0, 320.0, 60.0
+TRIAL_S, STAY_S = 30.0, 120.0
 
 
-def _far_slower_s(round_trip_s: float) -> float:
+def far_slower_s(round_trip_s: float) -> float:
     return 1.5 * round_trip_s + 0.03
 
 
@@ -37,6 +41,14 @@ class Backlog(NamedTuple):
     delivered: int  # Blocks.
     oldest_s: float  # When the oldest that is not was first sent. Infinite if there is none.
     round_trip_s: float
+    gets_through_until_s: float  # It is taken to, since something has arrived.
+    is_thin: bool = False  # Its own path has overflowed with very little in flight...
+    is_held_back: bool = False  # ...and so frames wait with us, where no probe meets them.
+
+
+class _Trial(NamedTuple):
+    ends_s: float = -math.inf
+    promised_s: float = 0.0  # The round trip of the way that was taken, while it was idle.
 
 
 class Action(Enum):
@@ -62,16 +74,21 @@ class Chooser:
         self._hold_s, self._returned_s = 0.0, -math.inf
         self._favourite, self._favoured_rounds = way, 0
         self._busy_rounds, self._ended_s = 0, -math.inf
+        self._trial, self._stays_until_s = _Trial(), -math.inf
 
     def wake_s(self, backlog: Backlog) -> float:
         if now := self._round:
             if not self._is_failing(now, backlog):
                 return now.began_s + ROUND_S
             usual_s = max(min(now.echoes_s.values()), self.round_trip_s if self.way != OWN else 0)
-            return now.began_s + min(_far_slower_s(usual_s), ROUND_S)
+            return now.began_s + min(far_slower_s(usual_s), ROUND_S)
         if self.way != self._direct[0]:
             return -math.inf
         late_s = backlog.oldest_s + min(backlog.round_trip_s + LATE_BY_S, ALWAYS_LATE_S)
+        # On a thin path some block is always late, and probes take the room of data.
+        stays_until_s = math.inf if backlog.is_thin and not backlog.is_held_back else self._stays_until_s
+        late_s = -math.inf if backlog.is_held_back else late_s
+        late_s = max(late_s, min(stays_until_s, backlog.gets_through_until_s))
         return max(late_s, self._ended_s + BUSY_REST_S) if self._busy_rounds >= BUSY_ROUNDS else late_s
 
     def poll(self, backlog: Backlog, now_s: float) -> Action | None:
@@ -104,7 +121,7 @@ class Chooser:
         return backlog.oldest_s <= now.began_s and backlog.delivered == now.backlog.delivered
 
     def _end(self, ended: _Round, now_s: float) -> Action | None:
-        limit_s = _far_slower_s(ended.echoes_s.get(self.way, math.inf))
+        limit_s = far_slower_s(ended.echoes_s.get(self.way, math.inf))
         sound = (way for way, round_trip_s in ended.echoes_s.items() if round_trip_s <= limit_s)
         self._sound_since_s = {way: self._sound_since_s.get(way, ended.began_s) for way in sound}
         best = self._best(ended, now_s) if ended.echoes_s else self.way
@@ -118,22 +135,31 @@ class Chooser:
 
     def _best(self, now: _Round, now_s: float) -> Way:
         """A forwarder must be proven too: the way to it may be the very path that flaps."""
+        if self._has_failed_its_trial(now):
+            return self._direct[0]
         hold_s = 0 if self.way == self._direct[0] else self._hold_s
         proven_s = {
-            way: round_trip_s
+            way: round_trip_s + ROUND_S * (now.backlog.is_held_back and way in self._direct)
             for way, round_trip_s in now.echoes_s.items()
             if way == self.way or now_s - self._sound_since_s.get(way, now_s) >= hold_s
         } or now.echoes_s
         fastest = min(proven_s, key=proven_s.__getitem__)
         for way in self._direct:
-            if proven_s.get(way, math.inf) <= _far_slower_s(proven_s[fastest]):
+            if proven_s.get(way, math.inf) <= far_slower_s(proven_s[fastest]):
                 return way
         return self.way if proven_s.get(self.way, math.inf) <= _slower_s(proven_s[fastest]) else fastest
 
+    def _has_failed_its_trial(self, now: _Round) -> bool:
+        """The direct way is quick now that it is idle, and the present one no longer is."""
+        limit_s = far_slower_s(max(now.echoes_s.get(self._direct[0], math.inf), self._trial.promised_s))
+        return now.began_s < self._trial.ends_s and now.echoes_s.get(self.way, math.inf) > limit_s
+
     def _move(self, way: Way, by: _Round, now_s: float) -> Action:
+        self._stays_until_s = now_s + STAY_S if self._has_failed_its_trial(by) else -math.inf
         if way == self._direct[0]:
-            self._returned_s = now_s
+            self._returned_s, self._trial = now_s, _Trial()
         elif self.way in self._direct:
+            self._trial = _Trial() if way in self._direct else _Trial(now_s + TRIAL_S, by.echoes_s[way])
             has_relapsed = now_s - self._returned_s < RELAPSE_S
             self._hold_s = min(max(2 * self._hold_s * has_relapsed, FIRST_HOLD_S), LONGEST_HOLD_S)
             self._sound_since_s = {}

@@ -62,6 +62,10 @@ class Steering:
         return None if (way := self._chooser.way) in (OWN, self.peer) else way
 
     @property
+    def is_reversed(self) -> bool:
+        return self._chooser.way == self.peer and self._trunks.cannot_dial(self.peer)
+
+    @property
     def stats(self) -> LinkStats:
         """Those of the first hop, with the whole way's round trip. That is zero until it is known."""
         first_hop = self._trunks.stats(self._chooser.way) or self._link.stats._replace(packet_bytes=0)
@@ -77,7 +81,9 @@ class Steering:
 
     @property
     def _backlog(self) -> Backlog:
-        return Backlog(self._link.delivered, self._link.oldest_s, self._link.round_trip_s)
+        link = self._link
+        thinness = (is_thin := link.is_thin), is_thin and link.waiting_bytes > 0
+        return Backlog(link.delivered, link.oldest_s, link.round_trip_s, link.gets_through_until_s, *thinness)
 
     def poll(self) -> None:
         before = self.forwarder

@@ -40,6 +40,7 @@ BUSY_S = 10.0  # For so long a slow end is taken to be busy. A call would cost i
 LATE_TIMER_S = 0.1
 CALL_S = 3.0
 FIRST_RECALL_S, LONGEST_RECALL_S = 0.6, 2.0
+FIRST_REDIAL_S, LONGEST_REDIAL_S = 10.0, 300.0
 CALLS_PER_TRUNK = 64  # Being answered. A gateway that starts calls every worker, but each only once.
 
 log = structlog.get_logger()
@@ -72,10 +73,16 @@ class Switch:
         self._accept: Callable[[], Connection] | None = None
 
     def dial(
-        self, address: str, name: str | None, *, datagrams: bool, **callbacks: Unpack[Callbacks]
+        self,
+        address: str,
+        name: str | None,
+        *,
+        datagrams: bool,
+        is_movable: bool,
+        **callbacks: Unpack[Callbacks],
     ) -> Dialer:
         """Without the `name` in the peer's certificate, a link can be moved but not opened by another way."""
-        return PathDialer(self, address, name, datagrams=datagrams, **callbacks)
+        return PathDialer(self, address, name, datagrams=datagrams, is_movable=is_movable, **callbacks)
 
     async def listen(self, host: str, port: int, on_frame: OnFrame, on_close: OnChange) -> None:
         """Until `close`. No caller is trusted until its connection is told otherwise. Raises OSError."""
@@ -195,7 +202,11 @@ class Switch:
 
 
 class PathDialer(Dialer):
-    """It dials, and while nothing answers at that address it calls too. The first link to open is kept."""
+    """It dials, and while nothing answers at that address it calls too. The first link to open is kept.
+
+    But one that was wanted as plain TCP is far dearer by trunks, and its peer may only have been busy.
+    So that is dialled again now and then, and replaced if it can be.
+    """
 
     def __init__(
         self,
@@ -204,12 +215,16 @@ class PathDialer(Dialer):
         name: str | None,
         *,
         datagrams: bool,
+        is_movable: bool,
         **callbacks: Unpack[Callbacks],
     ) -> None:
-        super().__init__(address, switch.credentials, switch.proxy, datagrams=datagrams, **callbacks)
+        super().__init__(
+            address, switch.credentials, switch.proxy, datagrams=datagrams, is_movable=is_movable, **callbacks
+        )
         self._switch, self.name = switch, name
         self._recalls = Backoff(FIRST_RECALL_S, LONGEST_RECALL_S)
         self._timer: asyncio.TimerHandle | None = None
+        self._redialling: asyncio.Task[None] | None = None
         self._begin_waiting()
 
     @property
@@ -219,6 +234,20 @@ class PathDialer(Dialer):
     def on_called(self, connection: Connection) -> None:
         if connection.is_open:
             super()._opened(connection)
+            if not self.is_movable:
+                self._redialling = asyncio.create_task(self._redial(connection))
+
+    def close(self) -> None:
+        super().close()
+        if self._redialling:
+            self._redialling.cancel()
+
+    async def _redial(self, called: Connection) -> None:
+        pauses = Backoff(FIRST_REDIAL_S, LONGEST_REDIAL_S)
+        await pauses.wait()
+        while called.is_open:
+            await self._connect()
+            await pauses.wait()
 
     def _begin_waiting(self) -> None:
         self._waiting_since_s, self._is_peer_slow = time.monotonic(), False
@@ -246,8 +275,11 @@ class PathDialer(Dialer):
     def _opened(self, connection: Connection) -> None:
         if self.name not in (None, other := connection.holder.name):
             log.warning("link dropped: another node answered", peer=self.name, other=other)
-            connection.abort()
-        elif self.is_waiting:
+            return connection.abort()
+        if (called := self._connection) and called.shell and not self.is_movable:
+            called.abort()
+            self._ended(called)
+        if self.is_waiting:
             if connection.holder.role == "gateway":
                 self._switch.trunks.meet(Node(other, "", self.address))
             self._switch.steer(connection)

@@ -144,6 +144,9 @@ class Trunks:
         if name in self._nodes and name not in self._open:
             self._dial(name)
 
+    def cannot_dial(self, name: str) -> bool:
+        return name in self._dialling and self._dialling[name].failures > 0 and not self._dialling[name].trunk
+
     def vouch_for(self, way: str) -> None:
         """It has just brought the records of a link that is not paced, so for now it is not paced either."""
         self._vouched_s[way] = time.monotonic()

@@ -30,7 +30,7 @@ from relay.speculation.drafters.distilled.training.syllabus import LONGEST_SAMPL
 from relay.speculation.drafters.distilled.training.training import TrainingSpec, train
 
 COLLECTING_SHARE, EVALUATING_SHARE = 0.6, 0.02  # Of the time, at most. Training takes the rest.
-WEIGHTS_A_CORE_SECOND = 800  # That distilling can fill. With less time, a second block costs hits.
+WEIGHTS_A_CORE_SECOND = 400  # That distilling can fill. With less time, a second block costs hits.
 ROWS_A_WEIGHT = 64  # More samples than this would not repay their time.
 COUNTED_SAMPLES, MEASURED_SAMPLES = 6000, 64
 SMALLEST_COLUMN = 0.35  # Of a normed state. Most of Gemma's are far smaller. Making all alike does harm.

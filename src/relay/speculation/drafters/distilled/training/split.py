@@ -4,15 +4,17 @@ These are the layers and the sampler that serve, so the drafter learns from what
 """
 
 import multiprocessing
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
+from hashlib import sha256
 from pathlib import Path
 from typing import Any, TypeVar
 
 import numpy as np
 
 from relay.backend.footprint import max_sequences, model_bytes
-from relay.backend.interface import Draw, Ints, Rows, Sampling
+from relay.backend.interface import PAGE_SLOTS, Draw, Ints, Rows, Sampling
 from relay.backend.layers import LayerRange, set_threads
 from relay.model.checkpoint import Checkpoint, open_checkpoint
 from relay.speculation.drafters.distilled.training.orphans import deaf_to_ctrl_c, end_with_parent
@@ -30,9 +32,7 @@ def as_sampled(model: Checkpoint) -> Checkpoint:
     if model_bytes(model) < TINY_MODEL_BYTES:
         return model
     is_larger = model_bytes(model.quantized("int8")) > model_bytes(model)
-    return model.quantized(
-        None if is_larger else "int8", "int8" if model.config.allows_int8_cache else "auto"
-    )
+    return model.quantized(None if is_larger else "int8", "int8" if model.config.suits_int8_cache else "auto")
 
 
 class StageRun:
@@ -42,11 +42,17 @@ class StageRun:
         self._layers = LayerRange(as_sampled(open_checkpoint(model)), layers, capacity_slots)
         self._sequences = self._lengths = np.zeros(0, np.int32)
 
-    def begin(self, limits: Sequence[int]) -> None:
+    def begin(self, limits: Sequence[int], keys: Sequence[Sequence[bytes]] = ()) -> list[int]:
+        """Each text may have the `keys` of its first pages. Returns how many of its rows were kept."""
         for sequence in self._sequences.tolist():
             self._layers.close(sequence)
-        self._sequences = np.array([self._layers.open(limit, [])[0] for limit in limits], np.int32)
-        self._lengths = np.zeros_like(self._sequences)
+        opened = [self._layers.open(limit, keys[at] if keys else []) for at, limit in enumerate(limits)]
+        self._sequences, self._lengths = np.array(opened, np.int32).reshape(-1, 2).T.copy()
+        return [rows for _, rows in opened]
+
+    def keep(self, keys: Sequence[bytes]) -> None:
+        """The first text's pages, for later texts that begin alike."""
+        self._layers.cache_pages(int(self._sequences[0]), 0, keys)
 
     def extend(self, counts: Ints, inputs: Any, samplings: Mapping[int, Sampling]) -> Any:
         """Add so many rows to each text.
@@ -111,9 +117,7 @@ class SplitModel:
         self._stages = [StageProcess(model, layers, capacity_slots, threads) for layers in split]
 
     def write(self, scripts: Sequence[Script]) -> list[Sample]:
-        for stage in self._stages:
-            stage.call(StageRun.begin, [script.length for script in scripts])
-        lengths = np.zeros(len(scripts), np.int32)  # Of what has been run.
+        lengths = np.array(self._begin(scripts), np.int32)  # Of what has been run.
         while (counts := self._step(scripts, lengths.tolist())).any():
             lengths += counts
         firsts, finals = (stage.call(StageRun.states) for stage in (self._stages[0], self._stages[-1]))
@@ -122,6 +126,22 @@ class SplitModel:
     def close(self) -> None:
         for stage in self._stages:
             stage.close()
+
+    def _begin(self, scripts: Sequence[Script]) -> list[int]:
+        """What most of them begin with, such as a system prompt, is run only once."""
+        opening = _common_opening(scripts)
+        keys = [sha256(repr(opening[:stop]).encode()).digest()[:16] for stop in _page_ends(len(opening))]
+        rows: Any = np.array(opening, np.int32)
+        for stage in self._stages if opening else ():
+            stage.call(StageRun.begin, [len(opening)])
+            rows = stage.call(StageRun.extend, np.array([len(opening)], np.int32), rows, {})
+            stage.call(StageRun.keep, keys)
+        limits = [script.length for script in scripts]
+        own = [keys if tuple(script.tokens[:-1][: len(opening)]) == opening else [] for script in scripts]
+        kept = [stage.call(StageRun.begin, limits, own) for stage in self._stages]
+        if any(each != kept[0] for each in kept):  # Recurrent layers cannot resume at every page.
+            kept = [stage.call(StageRun.begin, limits) for stage in self._stages]
+        return kept[0]
 
     def _step(self, scripts: Sequence[Script], lengths: list[int]) -> Ints:
         """Run each text's next rows, and write a token of those that have no more. Returns their counts."""
@@ -140,3 +160,18 @@ class SplitModel:
             for text, token in zip(samplings, rows, strict=True):
                 scripts[text].add(token)
         return counts
+
+
+def _common_opening(scripts: Sequence[Script]) -> tuple[int, ...]:
+    """In whole pages. Each text has a row left to run, after which the model writes."""
+    opening: tuple[int, ...] = ()
+    for stop in _page_ends(ROWS):
+        openings = Counter(tuple(script.tokens[:stop]) for script in scripts if len(script.tokens) > stop)
+        if not (common := [each for each, count in openings.items() if 2 * count > len(scripts) > 1]):
+            break
+        (opening,) = common
+    return opening
+
+
+def _page_ends(rows: int) -> range:
+    return range(PAGE_SLOTS, rows + 1, PAGE_SLOTS)
