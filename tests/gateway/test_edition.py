@@ -14,7 +14,13 @@ from tests.gateway.families import FOLDER, FORMATS, OURS
 from tools.random_model import write_random_checkpoint
 
 # Add a line for each version. Never change one that has been released.
-DIGESTS = {2: "9dcec219df8f14a8", 3: "3aa56529d6ca46af", 4: "3aa56529d6ca46af", 5: "3aa56529d6ca46af"}
+DIGESTS = {
+    2: "9dcec219df8f14a8",
+    3: "3aa56529d6ca46af",
+    4: "3aa56529d6ca46af",
+    5: "3aa56529d6ca46af",
+    6: "3aa56529d6ca46af",
+}
 
 NUMBER = {"type": "number", "exclusiveMinimum": 0, "maximum": 0.5}
 SCHEMA = {"type": "object", "properties": {"path": {"type": "string"}, "rate": NUMBER}, "required": ["path"]}

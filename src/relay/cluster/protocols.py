@@ -49,6 +49,6 @@ UNSTATED = Protocols(0, 0)  # It meets no build's range.
 # In which an agent's call, and a control server's reply, state their ranges.
 PROTOCOLS_HEADER = "Relay-Protocols"
 # Raise the newest when a message, or what one means, changes. CONTRIBUTING.md has the steps.
-SPOKEN = Protocols(oldest=12, newest=12)
+SPOKEN = Protocols(oldest=13, newest=13)
 # Raise it when any request would get other tokens: by its prompt, the arithmetic or a grammar.
-EDITION = 5
+EDITION = 6
