@@ -2,15 +2,20 @@
 
 import asyncio
 import time
+from contextlib import ExitStack, suppress
 from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
 
 from relay.backend.interface import Sampling
+from relay.coordinator.authorizer import CARRIED_SHARES, FRONTS_SHARES
 from relay.gateway.errors import ApiError
+from relay.gateway.interface import StreamError
 from relay.gateway.protocol.bills import Label
 from relay.gateway.protocol.grants import LIFE_S, MAX_REPEATS, Grant
+from relay.gateway.protocol.messages import Start
+from relay.gateway.request_limits import MAX_OPEN_CHOICES
 from relay.placement.record import Record
 from tests.gateway.authorizers import FRONT, KEY, START
 from tests.gateway.authorizers import authorizer_with as authorizer_with
@@ -96,6 +101,24 @@ def test_a_grant_is_spent_by_generating_the_same_tokens_again_and_again(carry):
 
     with pytest.raises(ApiError, match="valid API key"):
         carry(5, 5)
+
+
+def test_a_tenants_full_share_refuses_new_streams_and_only_a_far_larger_one_carried_streams(
+    authorizer_with, grant, tmp_path
+):
+    authorizer, share = authorizer_with(f"{KEY} acme", accounts_in(tmp_path)), FRONTS_SHARES * MAX_OPEN_CHOICES
+
+    def admit_until_refused(start: Start) -> int:
+        count = 0
+        with suppress(StreamError):
+            while count < 2 * CARRIED_SHARES * share:
+                held.enter_context(authorizer.admitted(FRONT, start, grant))
+                count += 1
+        return count
+
+    with ExitStack() as held:
+        assert admit_until_refused(START) == share
+        assert admit_until_refused(replace(START, is_carried=True)) == (CARRIED_SHARES - 1) * share
 
 
 def test_a_grant_lapses(grant):

@@ -25,7 +25,8 @@ class Door:
     def add(self, ticket: int, tenant: str = "a", *, is_moved: bool = False, prompt_tokens: int = 2) -> None:
         grant = Grant("serial", 0, b"", tenant, None, "toy", 0, None) if is_moved else None
         job = Job(tenant, (1,) * prompt_tokens, 10, Sampling(0))
-        self.queue.add(ticket, Start(ticket, (), job, (1,) * is_moved, grant=grant), self.taken.append)
+        start = Start(ticket, (), job, (1,) * is_moved, grant=grant, was_running=is_moved)
+        self.queue.add(ticket, start, self.taken.append)
 
     def next_pass(self) -> list[int]:
         before = len(self.taken)

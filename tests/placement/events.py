@@ -50,14 +50,16 @@ class Table:
         resumed: int = 0,
         home: int | None = None,
         request: int = 0,
+        carried: int = 0,
         **job,
     ) -> None:
         prompt = (text or 1000 + len(self._names),) * tokens
         asked = Job(name.rstrip(string.digits), prompt, 1000, Sampling(len(self._names)), **job)
         route = Route(asked, {} if home is None else {home: tokens})
-        record, effects = self.placer.start(
-            asked, [1] * resumed, self.now_s, Terms(request=str(request or "")), route
-        )
+        terms = Terms(request=str(request or ""))
+        if carried:  # Its prefill had begun at another coordinator. It was running there if it has tokens.
+            terms = terms._replace(queued_s=None, was_queued=True, is_accepted=True, was_running=resumed > 0)
+        record, effects = self.placer.start(asked, [1] * resumed, self.now_s, terms, route)
         self._names[record] = name
         self._note(effects)
 

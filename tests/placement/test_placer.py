@@ -46,6 +46,31 @@ TABLES = {
         hang_up a4          -> a4 off 0
         wait 0.1            -> a3 to 0
     """),
+    "a stream that was running elsewhere passes every tenant, and a client's resume does not": ({}, """
+        ask a1                      -> a1 to 0
+        ask b1                      -> b1 to 0
+        ask c1
+        ask d1 resumed=3
+        ask e1 resumed=3 carried=1  -> e1 200
+        hang_up a1                  -> a1 off 0
+        hang_up b1                  -> b1 off 0
+        wait 0.1                    -> e1 to 0, c1 to 0
+    """),
+    "no new request takes the window that carried streams are waiting for": ({}, """
+        ask a1 resumed=3 carried=1  -> a1 200, a1 to 0
+        ask a2 resumed=3 carried=1  -> a2 200
+        ask b1
+        token a1
+        wait 0.1                    -> a2 to 0, b1 to 0
+    """),
+    "a prompt whose prefill had begun elsewhere is next": ({}, """
+        ask a1              -> a1 to 0
+        ask b1              -> b1 to 0
+        ask c1
+        ask d1 carried=1    -> d1 200
+        hang_up a1          -> a1 off 0
+        wait 0.1            -> d1 to 0
+    """),
     "no chat waits behind its tenant's longer prompts": ({}, """
         ask a1 tokens=1000  -> a1 to 0
         ask a2 tokens=1000

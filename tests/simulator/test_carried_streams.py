@@ -11,6 +11,7 @@ from relay.placement.terms import Reason
 from relay.ring.messages import Job
 from relay.testbed.profile import Profile
 from relay.worker.watchdog import Activity
+from tests.simulator import load
 from tools.simulator import Simulation
 from tools.simulator.client import Stream
 from tools.simulator.models import tiny_checkpoint
@@ -93,6 +94,26 @@ def test_accepted_streams_are_not_refused_by_a_coordinator_at_which_their_tenant
     sim.run_until(lambda: all(each.ended() for each in carried), limit_s=200)
 
     assert [each.failures for each in carried if each.failures] == []
+
+
+@pytest.mark.parametrize("gateways", [1, 2])
+def test_running_streams_go_on_at_once_on_a_ring_that_is_full_and_has_a_queue(gateways):
+    sim = load.cluster(0.01, gateway_count=gateways, front_count=1, poison=False)
+    streams = [sim.submit_job(load.job(sim.rng, f"t{n}", 4, 150), retries=False) for n in range(250)]
+    other = sim.gateways[f"gateway-{gateways - 1}"]
+    for number in range(100 * (gateways - 1)):
+        Stream(load.job(sim.rng, f"u{number}", 4, 150), sim.clock, lambda: other, sim.clock.now_s, False)
+    sim.run_for(40)
+    running = {each: len(each.tokens) for each in streams if each.tokens and not each.ended()}
+    assert len(running) > 20 and sum(not each.tokens for each in streams) > 50
+
+    sim.crash(COORDINATOR)
+    if gateways == 1:
+        sim.restart(COORDINATOR)
+    sim.run_for(10)
+
+    assert all(len(each.tokens) > had for each, had in running.items())
+    assert all(each.tokens == sim.unsplit(each.job)[: len(each.tokens)] for each in list(running)[::10])
 
 
 def test_the_time_that_a_stream_was_queued_at_a_lost_coordinator_counts_towards_the_bound():

@@ -43,6 +43,8 @@ from relay.ring.checks import check_submit
 from relay.ring.messages import Job, ProtocolError, Submit
 
 FRONTS_SHARES = 2  # A tenant may have open at one coordinator what this many fronts would each allow it.
+# Its carried streams may bring that to so many times as much. Only this bounds a front that hoards grants.
+CARRIED_SHARES = 4
 MAX_KNOWN_FORMS = 4096
 TOKEN_BYTES = 32  # Of memory, for one in a decoded job. A bias takes three times that.
 JOBS_PATH = "/v1/completions"  # A key that opens this opens every route that makes a job.
@@ -144,6 +146,7 @@ class ClusterAuthorizer:
         ):
             raise StreamError(Reason.INVALID_JOB)
         shares = FRONTS_SHARES * max(1, len(self._rings.view.plans))
+        shares *= CARRIED_SHARES if start.is_carried else 1
         has_most_choices = self._choices.held(job.tenant) >= shares * MAX_OPEN_CHOICES
         if has_most_choices or self._tokens.held(job.tenant) >= shares * MAX_OPEN_PROMPT_TOKENS:
             raise StreamError(Reason.FULL)

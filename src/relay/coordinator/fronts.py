@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Coroutine, Hashable, Iterable, Iterat
 from contextlib import AbstractContextManager, ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 from typing import Any, Protocol
 
 import structlog
@@ -40,6 +41,7 @@ from relay.gateway.protocol.messages import (
     Report,
     Standing,
     Start,
+    Taken,
     ToCoordinator,
     Told,
     Update,
@@ -56,6 +58,7 @@ MAX_TICKETS = 2**17  # Open on one link. A front has fewer sockets, and rings ta
 MAX_UPLOADING_BYTES = 2 * MAX_ADMIN_BYTES  # On one link.
 MAX_PLAIN_BODY_BYTES = 64  # Outside /admin, the only body is a number.
 MAX_PLAIN_PATH_CHARS = 64
+ENDS_A_PASS = 64  # Of a lost front's streams. Thousands in one would hold up tokens and heartbeats.
 WAITS_TOLD = 16  # How often in `--max-queue-s` a front hears how long each of its streams has been queued.
 PACE_EVERY_S = 0.1  # For a stream whose tokens are being held back.
 # With so many streams, tokens between a stream's first and its last are gathered for that long. A frame and a
@@ -234,8 +237,13 @@ class Fronts:
 
     def on_close(self, connection: Connection) -> None:
         if link := self._links.pop(connection, None):
-            for ticket in list(link.open):
-                link.end(ticket)
+            self._end_streams(link)
+
+    def _end_streams(self, link: _Link) -> None:
+        for ticket in list(islice(link.open, ENDS_A_PASS)):
+            link.end(ticket)
+        if link.open:
+            self._loop.call_soon(self._end_streams, link)
 
     def _on_message(self, link: _Link, message: ToCoordinator) -> None:
         if isinstance(message, Hello):
@@ -276,6 +284,8 @@ class Fronts:
             self._spawn(link, request.ticket, self._answer(link, replace(whole, keys=()), tenant))
 
     def _take_start(self, link: _Link, start: Start) -> None:
+        if start.was_queued:
+            link.channel.send(Taken(start.ticket))
         with self._refusing(link, start.ticket):
             self._admit(link, start)
 
@@ -302,7 +312,8 @@ class Fronts:
 
     async def _start(self, link: _Link, start: Start, grant: Grant) -> None:
         await (admitted := link.admitted[start.ticket]).check_limits()
-        await self._authorizer.check_grammar(start.job)
+        if not start.is_carried:  # A front gets a grant only once that has passed.
+            await self._authorizer.check_grammar(start.job)
         terms = Terms(
             start.silent_s,
             start.room_slots,
@@ -311,6 +322,7 @@ class Fronts:
             start.is_carried,
             start.label.serial,
             start.stalled_s,
+            start.was_running and start.is_carried,
         )
         on_queued = partial(link.queued.__setitem__, start.ticket)
         reader = await self._rings.start(start.job, start.committed, terms, on_queued)

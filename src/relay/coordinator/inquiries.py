@@ -26,6 +26,7 @@ class Inquiries:
         """`rings` is a live view."""
         self._rings, self._send, self._now_s = rings, send, now_s
         self._open: dict[bytes, _Open] = {}
+        self._asked_tokens = 0  # In those.
 
     async def held_tokens(self, job: Job, *, is_resumed: bool) -> dict[int, int]:
         """For its `Route`. Requests with one prompt share an inquiry, which ends by itself.
@@ -35,11 +36,12 @@ class Inquiries:
         if not (inquiry := Inquiry.about(job, self._rings, self._now_s())):
             return {}
         if not (running := self._open.get(inquiry.lookup.name)):
-            if sum(len(each.inquiry.job.prompt) for each in self._open.values()) >= MAX_ASKED_TOKENS:
+            if self._asked_tokens >= MAX_ASKED_TOKENS:
                 return {}
             news = asyncio.Event()
             running = _Open(inquiry, news, asyncio.create_task(self._run(inquiry, news, is_resumed)))
             self._open[inquiry.lookup.name] = running
+            self._asked_tokens += len(job.prompt)
         await asyncio.shield(running.task)
         return running.inquiry.held_tokens
 
@@ -66,3 +68,4 @@ class Inquiries:
                 await ask(workers, lambda: ASK_AGAIN_S)
         finally:
             del self._open[inquiry.lookup.name]
+            self._asked_tokens -= len(inquiry.job.prompt)

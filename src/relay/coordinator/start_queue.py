@@ -30,8 +30,8 @@ class StartQueue:
     def __init__(self, loop: asyncio.AbstractEventLoop, now_s: Callable[[], float]) -> None:
         self._loop, self._now_s, self._tokens, self._taken = loop, now_s, 0, 0
         self._waiting: dict[Hashable, _Waiting] = {}  # The oldest first.
-        # Those that a front has moved go first. Any client can resume, so that passes only its own tenant's.
-        self._moved, self._others = FairQueue[Hashable](), FairQueue[Hashable]()
+        # Those that were running go first. Any client can resume, so that passes only its own tenant's.
+        self._running, self._others = FairQueue[Hashable](), FairQueue[Hashable]()
 
     @property
     def is_late(self) -> bool:
@@ -51,13 +51,13 @@ class StartQueue:
             self._queue_of(waiting.start).discard(key)
 
     def _queue_of(self, start: Start) -> FairQueue[Hashable]:
-        return self._moved if start.grant and start.committed else self._others
+        return self._running if start.was_running else self._others
 
     def _take_some(self) -> None:
         while self._waiting and (self._taken < STARTS_A_PASS or self._tokens > MAX_WAITING_TOKENS):
             if not self._taken:
                 self._loop.call_soon(self._begin_pass)
-            start, take, since_s = self._waiting[key := (self._moved or self._others).pop()]
+            start, take, since_s = self._waiting[key := (self._running or self._others).pop()]
             self._taken += 1
             self.discard(key)
             take(replace(start, silent_s=start.silent_s + self._now_s() - since_s))

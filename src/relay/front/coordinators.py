@@ -40,6 +40,7 @@ from relay.ring.messages import Job, ProtocolError
 from relay.transport.connection import Connection, Redialer
 
 HEADERS_S = Timing().headers_s
+LONGEST_POLL_S = 2.0
 
 Reply = TypeVar("Reply", Identity, Answer, Recorded)
 AtOnce = Callable[[Progress], bool]
@@ -79,7 +80,9 @@ class Stream:
                 held.was_placed = True  # So that no coordinator turns it away as a newcomer.
                 return
             self._news.clear()
-            timer = loop.call_later(max(due_s - loop.time(), HEARTBEAT_S / 3), self._news.set)
+            # Ever less often, since thousands may be overdue at once.
+            poll_s = min(max((loop.time() - due_s) / 2, HEARTBEAT_S / 3), LONGEST_POLL_S)
+            timer = loop.call_later(max(due_s - loop.time(), poll_s), self._news.set)
             try:
                 await self._news.wait()
             finally:
@@ -277,6 +280,7 @@ class Coordinators:
             terms.room_slots,
             terms.queued_s,
             grant,
+            has_run=grant is not None,
             was_placed=terms.was_queued,
             since_s=self._host.now_s(),
             spec=spec,

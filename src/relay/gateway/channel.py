@@ -1,6 +1,7 @@
 """One link between a front and a coordinator. What is said in one pass of the loop leaves as one frame."""
 
 import asyncio
+import math
 from collections import deque
 from collections.abc import Iterable
 from typing import Any, Generic, TypeVar
@@ -98,7 +99,8 @@ class Channel(Generic[Heard]):
     def _queue(self, message: Start | Close | Ask | Answer) -> None:
         if isinstance(message, Start):
             self._starts[message.ticket] = message
-            self._turns.add(message.ticket, message.job.tenant)
+            head_start = math.inf if message.was_running else 0
+            self._turns.add(message.ticket, message.job.tenant, 1, (not message.was_running,), head_start)
         elif isinstance(message, Close) and message.ticket in self._starts:
             del self._starts[message.ticket]
             self._turns.discard(message.ticket)

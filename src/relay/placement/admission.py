@@ -5,6 +5,9 @@ Waiting is cheapest before a request has begun: it holds no page, and no ring kn
 are not cached, and its streams' tokens as they come.
 
 A request starts whenever a ring has room. Nothing is kept free for a recovery, and no wait is forecast.
+
+A stream that was running when its front carried it here has queues of its own, which go first. It has its
+place already, so it waits only for pages, and for the ring to read the other carried streams.
 """
 
 import math
@@ -25,6 +28,8 @@ LONG_PROMPTS = 16
 MAX_PASSED_OVER = 64  # In one pass through a queue. Those behind them have had more than they have.
 _LEAVING = 0.7, 1.2  # Times the age at which a client last gave up.
 
+_ByLane = dict[Lane, FairQueue[Record]]
+
 
 class Openings(NamedTuple):
     """Where requests may start, just now."""
@@ -44,40 +49,45 @@ class Turn(NamedTuple):
 class Queues:
     def __init__(self, timing: Timing) -> None:
         # The one that has gone longest without a start is first.
-        self._queues: dict[Lane, FairQueue[Record]] = {
-            "short": FairQueue(),
-            "medium": FairQueue(),
-            "long": FairQueue(),
-        }
+        self._queues: _ByLane = {"short": FairQueue(), "medium": FairQueue(), "long": FairQueue()}
+        self._running = {lane: FairQueue[Record]() for lane in self._queues}
         self._patience_s = dict.fromkeys(self._queues, math.inf)  # The age at which a client last gave up.
         self._deferred: set[Record] = set()
         self.speed_floor = SpeedFloor(timing)
         self._timing = timing
 
     def __len__(self) -> int:
-        return sum(map(len, self._queues.values()))
+        return sum(map(len, self._queues.values())) + sum(map(len, self._running.values()))
 
-    def has_waiting(self, tenant: str, lane: Lane) -> bool:
-        return tenant in self._queues[lane].tenants
+    def _queue_of(self, record: Record) -> FairQueue[Record]:
+        return (self._running if record.was_running else self._queues)[record.queue]
 
-    def add(self, record: Record, since_s: float) -> None:
+    def may_be_next(self, record: Record) -> bool:
+        """It is its tenant's only one, and too few others wait to fill a pass. Or its turn has come."""
+        queue = self._queue_of(record)
+        is_among_few = len(queue.tenants) <= MAX_PASSED_OVER
+        return queue.count_of(record.job.tenant) == 1 and (is_among_few or queue.head() is record)
+
+    def add(self, record: Record, since_s: float, *, has_had_its_turn: bool = False) -> None:
         """One that resumes is mid-answer. It passes only its own tenant's, since any client can resume."""
         job = record.job
         priority = not record.tokens, job.priority, since_s
-        self._queues[record.queue].add(
-            record, job.tenant, job.weight, priority, max(_SMALL_TOKENS - record.length, 0)
-        )
+        head_start = math.inf if has_had_its_turn else max(_SMALL_TOKENS - record.length, 0)
+        self._queue_of(record).add(record, job.tenant, job.weight, priority, head_start)
 
     def take_back(self, record: Record) -> None:
         """A ring had no room for it after all."""
         self.add(record, record.arrived_s)
-        self.charge(record, -record.length)
+        self.refund(record, record.length)
+
+    def refund(self, record: Record, rows: int) -> None:
+        self._queue_of(record).charge(record.job.tenant, -rows)
 
     def charge(self, record: Record, rows: int) -> None:
         self._queues[record.queue].charge(record.job.tenant, rows)
 
     def discard(self, record: Record) -> None:
-        self._queues[record.queue].discard(record)
+        self._queue_of(record).discard(record)
         self._deferred.discard(record)
 
     def on_given_up(self, record: Record, now_s: float) -> None:
@@ -85,15 +95,30 @@ class Queues:
             self._patience_s[record.queue] = age_s
 
     def turns(self, openings: Openings, now_s: float) -> Iterator[Turn]:
-        """One from each lane in turn. The caller places each before it asks for the next."""
-        passes = [self._pass(lane, openings, now_s) for lane, queue in self._queues.items() if queue]
+        """The caller places each before it asks for the next."""
+        yield from self._turns_of(self._running, openings, now_s)
+        # Or a tenant that is under its share would take each window's room as it came free.
+        heads = filter(None, (queue.head() for queue in self._running.values()))
+        awaited = {
+            (ring, each.lane)
+            for each in heads
+            for ring in openings.taking
+            if not ring.can_owe_more(each.queue)
+        }
+        yield from self._turns_of(
+            self._queues, openings._replace(reserved=awaited | {*openings.reserved}), now_s
+        )
+
+    def _turns_of(self, queues: _ByLane, openings: Openings, now_s: float) -> Iterator[Turn]:
+        """One from each lane in turn."""
+        passes = [self._pass(queues, lane, openings, now_s) for lane, queue in queues.items() if queue]
         while passes:
             if turn := next(current := passes.pop(0), None):
                 passes.append(current)
                 yield turn
 
-    def _pass(self, lane: Lane, openings: Openings, now_s: float) -> Iterator[Turn]:
-        queue = self._queues[lane]
+    def _pass(self, queues: _ByLane, lane: Lane, openings: Openings, now_s: float) -> Iterator[Turn]:
+        queue = queues[lane]
         passed = {*openings.held_tenants, *_unread_tenants(lane, openings.taking)}
         most_passed, choosy = len(passed) + MAX_PASSED_OVER, set[Record]()  # These wait for one ring.
         while len(passed) < most_passed and (record := queue.head(passed, choosy)):
@@ -111,7 +136,7 @@ class Queues:
             elif (ring := self._choose(record, ready, openings, now_s)) in ready:
                 queue.serve(record, record.length)
                 queue.discard(record)
-                self._queues[lane] = self._queues.pop(lane)
+                queues[lane] = queues.pop(lane)
                 yield Turn(record, ring)
                 passed |= _unread_tenants(lane, [ring])
             elif len(choosy) < MAX_PASSED_OVER:
@@ -187,8 +212,11 @@ def is_being_prefilled(record: Record, rings: Iterable[Ring]) -> bool:
 
 def _can_start(record: Record, ring: Ring, now_s: float) -> bool:
     has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
-    has_time = has_seat or ring.can_start_more(record.queue) or _is_under_share(record, ring)
-    has_place = ring.has_place_for(record.job.tenant, record.job.weight)
+    if record.was_running:
+        has_time, has_place = has_seat or ring.can_owe_more(record.queue), True
+    else:
+        has_time = has_seat or ring.can_start_more(record.queue) or _is_under_share(record, ring)
+        has_place = ring.has_place_for(record.job.tenant, record.job.weight)
     return has_time and has_place and _may_ask_for_pages(record, ring, now_s)
 
 

@@ -31,6 +31,7 @@ from relay.placement.timing import LEAST_QUEUE_S, Timing
 from relay.ring.messages import Admission, Commits, Job, Queued, RingStatus
 
 MAX_RECORDS = 20_000
+MAX_RECORDS_IF_CARRIED = 3 * MAX_RECORDS  # No new request can take the room of one that has been accepted.
 MAX_RERUNS = 4  # After non-finite values, with no token between.
 READING_SLACK = 5  # Prompts are sure of a fifth of a ring's time.
 FINAL_OUTCOMES = {
@@ -70,7 +71,7 @@ class Placer:
 
     def load(self, now_s: float) -> PoolLoad:
         records = self._open_records() if self.admission or self.placements.lost else []
-        return PoolLoad.of(self._rings.values(), (each for each in records if not each.placements), now_s)
+        return PoolLoad.of(self._rings.values(), [each for each in records if not each.placements], now_s)
 
     def down_s(self, now_s: float) -> float:
         return self._deadlines.down_s(now_s)
@@ -84,7 +85,7 @@ class Placer:
         room_slots = min(max(promised_slots, most_slots), self._context)
         advanced_s = now_s - terms.stalled_s
         record = Record(job, list(committed), now_s, advanced_s, room_slots, request=terms.request)
-        record.deadline.carried_s = terms.silent_s
+        record.deadline.carried_s, record.was_running = terms.silent_s, terms.was_running
         record.arrived_s, record.route = now_s - terms.silent_s, route or record.route
         rings = self._hopeful_rings(record, even_loading=terms.is_accepted)
         awaits_larger_ring = terms.is_accepted and not rings and 0 < most_slots <= record.length < room_slots
@@ -94,7 +95,8 @@ class Placer:
             reason = Reason.TOO_LARGE if 0 < most_slots <= record.length else Reason.UNAVAILABLE
             return record, self.fail(record, reason)
         # No tenant may hold more records than are still free, so none can take them all.
-        has_its_share = len(self._records.get(job.tenant, ())) >= MAX_RECORDS - self._count
+        most_records = MAX_RECORDS_IF_CARRIED if terms.is_accepted else MAX_RECORDS
+        has_its_share = len(self._records.get(job.tenant, ())) >= most_records - self._count
         is_new = not (committed or terms.was_queued)
         if has_its_share or (is_new and self._bound.refuses(job.tenant)):
             return record, self._turn_away(record, now_s)
@@ -105,13 +107,19 @@ class Placer:
             return record, self.fail(record, Reason.HARMFUL)
         self._isolation.reopen(record, now_s)
         self._open(record, now_s)
+        has_had_its_turn = terms.is_accepted and terms.queued_s is None and not committed
         if any(each.is_accepted and each not in self._bound for each in self._with_other_choices(record)):
             terms = terms._replace(is_accepted=True, queued_s=None)
         effects = self._answer(record) if terms.is_accepted else []
         if awaits_larger_ring or self._isolation.is_suspect(record):
             record.last, self.placements.lost[record] = rings[0], None
             return record, effects
-        return record, effects + self._enqueue(record, lane_for(record, rings[0]), terms.queued_s, now_s)
+        record.queue = lane_for(record, rings[0])
+        self.admission.add(record, record.arrived_s, has_had_its_turn=has_had_its_turn)
+        if not record.tokens and terms.queued_s is not None:
+            self._bound.add(record, now_s, terms.queued_s)
+        # Any other waits for the next tick. So a request costs no more behind thousands than behind none.
+        return record, effects + (self._start_queued(now_s) if self.admission.may_be_next(record) else [])
 
     def queued_s(self, record: Record) -> float | None:
         """As in `Terms`."""
@@ -123,14 +131,6 @@ class Placer:
             self._choices.setdefault((record.job.tenant, record.request), {})[record] = None
         self._count += 1
         self._deadlines.watch(record, now_s)
-
-    def _enqueue(self, record: Record, lane: Lane, queued_s: float | None, now_s: float) -> list[Effect]:
-        """Only a request that might be first has a pass through the queues before the next tick."""
-        record.queue, may_be_first = lane, not self.admission.has_waiting(record.job.tenant, lane)
-        self.admission.add(record, record.arrived_s)
-        if not record.tokens and queued_s is not None:
-            self._bound.add(record, now_s, queued_s)
-        return self._start_queued(now_s) if may_be_first else []
 
     def _accept(self, record: Record) -> list[Effect]:
         """Its request has its 200, and `--max-queue-s` no longer applies: its choices wait as one."""
@@ -360,7 +360,7 @@ class Placer:
             placement.is_counted, record.was_paused = True, False
             if not record.last:
                 record.cached_tokens = answer.cached_tokens
-                self.admission.charge(record, -min(answer.cached_tokens, record.length))
+                self.admission.refund(record, min(answer.cached_tokens, record.length))
             self.placements.admit(placement, answer.cached_tokens, now_s)
             return self._start_queued(now_s) if placement.lane == "long" else []
         if answer.outcome == "begun":

@@ -80,6 +80,7 @@ class Record:
     prompt_logprobs: Sequence[Logprobs] = ()
     is_accepted: bool = False  # It has its 200: its prefill has begun, or it has waited `headers_s`.
     request: str = ""  # As in `Terms`.
+    was_running: bool = False  # Likewise.
     queue: Lane = "short"  # Where it waits to begin.
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
     failure: Reason | None = None

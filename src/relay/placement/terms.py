@@ -28,6 +28,7 @@ class Terms(NamedTuple):
     is_accepted: bool = False
     request: str = ""  # The same for all the choices of one.
     stalled_s: float = 0  # How much of `--stall-s` it has used up.
+    was_running: bool = False  # It had a place on a ring, and keeps it. A client's `resume` had none.
 
 
 NEW = Terms()

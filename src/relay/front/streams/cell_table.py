@@ -28,6 +28,7 @@ class Wish(NamedTuple):
     tokens: int
     is_popular: bool  # Many streams open as it does, so each cell may as well have that prefix.
     tried: Container[CoordinatorTable]  # Since its last token.
+    is_running: bool = False  # It would pass the requests that wait there.
 
 
 class CellDrawbacks(NamedTuple):
@@ -126,13 +127,14 @@ class CellTable:
         is_known, load = cell.is_coming_up(now_s) or not cell.is_dialling(now_s), cell.load
         share = CROWDED_RATIO * self._streams_a_ring(cell.spec, now_s) + SLACK_STREAMS
         has_little_to_lose = wish.is_popular or wish.tokens < CHEAP_TOKENS
+        wait_s = load.wait_for(is_running=wish.is_running)
         return CellDrawbacks(
             is_unreachable=is_known and cell.best(now_s) is None,
             is_down=is_known and not cell.is_up(now_s),
             is_too_small=0 < cell.most_slots <= wish.tokens,
             was_tried=cell in wish.tried,
             is_unnamed=not cell.order.names,
-            is_full=load.wait_s > self.home.timing.lag_s + prefill_s(cell, wish.tokens),
+            is_full=wait_s > self.home.timing.lag_s + prefill_s(cell, wish.tokens),
             is_late=cell.is_late,
             is_crowded=has_little_to_lose and load.streams + cell.unreported > share * load.rings > 0,
         )

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from relay.control.fingerprint import differ_only_in_arithmetic
 from relay.front.streams.cell_table import CellTable, Wish, coordinator_to_ask, prefill_s
 from relay.front.streams.coordinator_table import Coordinator, CoordinatorTable, Home, Spec
+from relay.front.streams.moves import Moves
 from relay.front.streams.pending_requests import HeldStream, PendingRequest, Question
 from relay.gateway.protocol.messages import (
     Accepted,
@@ -29,6 +30,7 @@ from relay.gateway.protocol.messages import (
     Refusal,
     Standing,
     Start,
+    Taken,
     ToCoordinator,
     ToFront,
     Told,
@@ -44,6 +46,7 @@ MAX_LOSSES = 8  # Of links, with no token between. Perhaps the request is what e
 MIN_RETRY_S, MAX_RETRY_S, RETRY_SHARE = 0.1, 1.0, 0.1  # A pause is that share of the wait so far.
 MAX_CELLS_TRIED = 3  # With no token between. Perhaps the request is what stops each.
 POPULAR_STREAMS = 3  # Open at one front, with the same opening.
+SETTLED_SHARE = 0.25  # Of `--stall-s`. A shorter stay with a coordinator, with no token, counts towards it.
 MOVES_A_TICK = 8  # Out of a cell that is only full. Its updates, and the others', must keep up.
 
 NO_COORDINATOR = "no gateway's coordinator answers this front; try again shortly"
@@ -78,6 +81,7 @@ class Front:
         self._tickets = itertools.count(1)
         self._placed: dict[Coordinator, dict[int, PendingRequest]] = defaultdict(dict)
         self._waiting: dict[PendingRequest, None] = {}
+        self._moves = Moves()
         self._tell_s = 0.0  # When coordinators are next told what clients have been sent.
         self._streams: set[HeldStream] = set()
         self._conversations: Counter[bytes] = Counter()
@@ -200,6 +204,9 @@ class Front:
 
     def _on_reply(self, pending: PendingRequest, message: ToFront, now_s: float) -> list[Effect]:
         match pending, message:
+            case HeldStream() as stream, Taken() if stream.coordinator:
+                self._moves.end(stream, stream.coordinator)
+                return []
             case HeldStream() as stream, Accepted() as accepted:
                 stream.on_accepted(accepted)
                 return [stream]
@@ -266,11 +273,12 @@ class Front:
     def on_link_lost(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         """A coordinator frees the streams of a link that it has lost."""
         coordinator.cell.on_link_lost(coordinator, now_s)
-        return self._lose(coordinator, now_s) + self._place_waiting(now_s)
+        return self._lose(coordinator, now_s) + self._place_in_turn([], now_s)
 
     def tick(self, now_s: float) -> list[Effect]:
         """Call at every heartbeat, and when the node config changes. Then dial the `linked` cells."""
-        table, effects = self.table, list[Effect]()
+        table, effects, leaving = self.table, list[Effect](), list[PendingRequest]()
+        self._moves.tick()
         if not self.is_config_in_doubt:
             effects += self._stop_awaiting_node_config()
         if self._streams:
@@ -279,56 +287,52 @@ class Front:
         for coordinator in list(self._placed):
             if coordinator.cell.coordinators.get(coordinator.address) is not coordinator:
                 effects += self._lose(coordinator, now_s)
+            elif self._placed[coordinator] and _is_outdone(coordinator, now_s):
+                leaving += filter(_may_move, self._placed[coordinator].values())
             elif self._placed[coordinator]:
-                effects += self._leave_coordinator(coordinator, now_s) + self._move_stuck(coordinator, now_s)
+                effects += self._move_stuck(coordinator, now_s)
         if now_s >= self._tell_s:
             self._tell_s = now_s + self._timing.tell_s
             for coordinator, placed in self._placed.items():
                 effects += _told(coordinator, placed.values())
         linked = (each for cell in table.linked for each in cell.coordinators.values())
         dead = [Redial(each) for each in linked if each.cell.is_dead(each)]
-        return [*effects, *self._place_waiting(now_s), *dead]
+        return [*effects, *self._place_in_turn(leaving, now_s), *dead]
 
     def _lose(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         effects: list[Effect] = []
         for pending in list(self._placed[coordinator].values()):
             pending.losses += 1
             self._take_back(pending, now_s)
-            if isinstance(pending, Question) and not pending.may_be_repeated:
+            if not _may_move(pending):
                 effects += self.fail(pending, Refusal(0, 503, "not_confirmed", UNCONFIRMED))
             elif pending.losses > MAX_LOSSES:
                 effects += self._give_up(pending)
         del self._placed[coordinator]
         return effects
 
-    def _leave_coordinator(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
-        """If another of its cell does better."""
-        cell, effects = coordinator.cell, list[Effect]()
-        best = cell.best(now_s)
-        if not (best and cell.drawbacks(best, now_s) < cell.drawbacks(coordinator, now_s)):
-            return []
-        for ticket, pending in list(self._placed[coordinator].items()):
-            may_move = isinstance(pending, HeldStream) or pending.may_be_repeated
-            if may_move and self._choose(pending, now_s) is not coordinator:
-                self._take_back(pending, now_s)
-                effects.append(Send(coordinator, Close(ticket)))
-        return effects
-
     def _move_stuck(self, coordinator: Coordinator, now_s: float) -> list[Effect]:
         """Those that wait in a cell which is down or full, once leaving costs less than they have waited."""
         cell, timing, effects = coordinator.cell, self._timing, list[Effect]()
-        others = (each for each in self.table.serving(cell.spec) if each is not cell)
-        if _is_well(cell, now_s) or not any(_is_well(each, now_s) for each in others):
+        others = [each for each in self.table.serving(cell.spec) if each is not cell]
+        # For the streams that have run, and for the rest: whether another cell would do better.
+        has_refuge = {
+            has_run: not _is_well(cell, has_run, now_s) and any(_is_well(x, has_run, now_s) for x in others)
+            for has_run in (True, False)
+        }
+        if not any(has_refuge.values()):
             return []
         stuck = (
             each
-            for each in list(self._placed[coordinator].values())
-            if isinstance(each, HeldStream) and not each.is_complete
+            for each in sorted(self._placed[coordinator].values(), key=_urgency)
+            if isinstance(each, HeldStream) and has_refuge[each.has_run] and not each.is_complete
             if now_s - each.advanced_s > timing.leave_s + prefill_s(cell, each.length)
             if not self.table.drawbacks(cell, self._wish(each), now_s).has_room
         )
         for stream in itertools.islice(stuck, MOVES_A_TICK if cell.is_up(now_s) else None):
             effects += self._leave_cell(stream, coordinator, now_s)
+            if stream in self._waiting:  # Its next coordinator has yet to take those before it.
+                break
         return effects
 
     def _leave_cell(self, stream: HeldStream, coordinator: Coordinator, now_s: float) -> list[Effect]:
@@ -351,28 +355,64 @@ class Front:
             if not pending.refusal:
                 pending.since_s = _served_until_s(pending, coordinator, now_s)
             self._waiting[pending] = None
+        if isinstance(pending, HeldStream):
+            pending.on_moved(now_s, SETTLED_SHARE * self._timing.stall_s)
 
     def _withdraw(self, pending: PendingRequest) -> Coordinator | None:
         coordinator, pending.coordinator = pending.coordinator, None
         if coordinator:
             del self._placed[coordinator][pending.ticket]
-        if isinstance(pending, HeldStream):
+        if coordinator and isinstance(pending, HeldStream):
             pending.is_running = False
+            self._moves.end(pending, coordinator)
         return coordinator
 
-    def _place_waiting(self, now_s: float) -> list[Effect]:
-        """Streams that have begun go first, since their clients see the gap."""
+    def _place_in_turn(self, leaving: Iterable[PendingRequest], now_s: float) -> list[Effect]:
+        """All that wait, and those that should leave their coordinators."""
         effects: list[Effect] = []
-        for pending in sorted(self._waiting, key=lambda each: not _is_accepted(each)):
-            if pending.refusal:
+        patience_s = min(self._timing.hold_s, self._timing.stall_s)
+        for pending in sorted([*self._waiting, *leaving], key=_urgency):
+            is_held_up = self._is_held_up(pending)
+            if pending.coordinator:
+                effects += [] if is_held_up else self._move(pending, pending.coordinator, now_s)
+            elif is_held_up and now_s - pending.since_s < patience_s:
+                continue
+            elif pending.refusal:
                 effects += self._end_if_hopeless(pending, now_s) or self._place(pending, now_s)
             else:
                 effects += self._place(pending, now_s) or self._end_if_hopeless(pending, now_s)
         return effects
 
+    def _is_held_up(self, pending: PendingRequest) -> bool:
+        return isinstance(pending, HeldStream) and _is_moving(pending) and self._moves.is_held_up(pending)
+
+    def _move(self, pending: PendingRequest, coordinator: Coordinator, now_s: float) -> list[Effect]:
+        """It stays until another can take it. So one that was only paused, or busy, keeps the rest."""
+        refuge = self._choose(pending, now_s)
+        if refuge is coordinator or (refuge and not self._has_window_for(pending, refuge)):
+            return []
+        farewell = Send(coordinator, Close(pending.ticket))
+        self._take_back(pending, now_s)
+        return [farewell, *(self._place(pending, now_s) if pending in self._waiting else [])]
+
+    def _has_window_for(self, pending: PendingRequest, coordinator: Coordinator) -> bool:
+        """If not, those like it are held up too."""
+        if (
+            isinstance(pending, HeldStream)
+            and _is_moving(pending)
+            and self._moves.is_full(pending, coordinator)
+        ):
+            self._moves.hold_up(pending)
+            return False
+        return True
+
     def _place(self, pending: PendingRequest, now_s: float) -> list[Effect]:
+        if isinstance(pending, HeldStream) and pending.moving_s >= self._timing.stall_s:
+            return self._give_up(pending)
         must_wait = now_s < pending.retry_s or pending in self._awaiting_node_config
-        if must_wait or (coordinator := self._choose(pending, now_s)) is None:
+        if must_wait or self._is_held_up(pending):
+            return []
+        if not ((coordinator := self._choose(pending, now_s)) and self._has_window_for(pending, coordinator)):
             return []
         del self._waiting[pending]
         pending.coordinator, pending.ticket = coordinator, next(self._tickets)
@@ -386,6 +426,8 @@ class Front:
 
     def _start_for(self, stream: HeldStream, coordinator: Coordinator, now_s: float) -> Start:
         start = stream.message(now_s)
+        if start.was_queued:
+            self._moves.begin(stream, coordinator)
         # This one is to give it back as soon as it is full.
         if self._has_larger_cell(stream, coordinator.cell):
             start = replace(start, room_slots=min(start.room_slots, coordinator.cell.most_slots))
@@ -456,7 +498,7 @@ class Front:
             stream.conversation = conversation_of(stream.job)
             self._conversations[stream.conversation] += 1
         is_popular = self._conversations[stream.conversation] >= POPULAR_STREAMS
-        return Wish(stream.conversation, stream.length, is_popular, stream.tried)
+        return Wish(stream.conversation, stream.length, is_popular, stream.tried, stream.has_run)
 
     def _may_yet_begin(self, pending: PendingRequest, now_s: float) -> bool:
         cells = self._serving(pending)
@@ -516,8 +558,29 @@ def _has_a_fitter_fellow(coordinator: Coordinator, refusal: Ended | Refusal) -> 
     return is_unavailable and any(all(each.fitness) for each in fellows)
 
 
-def _is_well(cell: CoordinatorTable, now_s: float) -> bool:
-    return cell.is_up(now_s) and cell.load.wait_s <= cell.timing.lag_s
+def _is_outdone(coordinator: Coordinator, now_s: float) -> bool:
+    """By another of its cell."""
+    cell = coordinator.cell
+    best = cell.best(now_s)
+    return best is not None and cell.drawbacks(best, now_s) < cell.drawbacks(coordinator, now_s)
+
+
+def _is_well(cell: CoordinatorTable, has_run: bool, now_s: float) -> bool:
+    return cell.is_up(now_s) and cell.load.wait_for(is_running=has_run) <= cell.timing.lag_s
+
+
+def _may_move(pending: PendingRequest) -> bool:
+    return isinstance(pending, HeldStream) or pending.may_be_repeated
+
+
+def _is_moving(stream: HeldStream) -> bool:
+    """Its next coordinator will not be its first."""
+    return stream.was_placed or stream.coordinator is not None
+
+
+def _urgency(pending: PendingRequest) -> tuple[bool, bool]:
+    """Streams that have run go first, since their clients see the gap. Next are those that have their 200."""
+    return not (isinstance(pending, HeldStream) and pending.has_run), not _is_accepted(pending)
 
 
 def _is_accepted(pending: PendingRequest) -> bool:

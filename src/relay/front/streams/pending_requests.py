@@ -1,5 +1,6 @@
 """What a front has open: each stream with its tokens, and each question for a coordinator."""
 
+import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
@@ -82,12 +83,15 @@ class HeldStream(_PendingRequest):
     is_accepted: bool = False  # By any coordinator.
     is_running: bool = False  # Accepted by its present coordinator.
     has_advanced: bool = False  # Beyond the tokens that it came with.
+    has_run: bool = False  # It has advanced, or it follows its own replay, which had.
     is_out_of_room: bool = False
     cached_tokens: int = 0  # Prefix-cache hits, when it began.
     conversation: bytes = b""  # Its hash, once there has been a choice of cells.
     cell: CoordinatorTable | None = None  # Where it last ran, or was sent.
     advanced_s: float = 0  # When it last had a token, or came to its cell.
     silent_from_s: float = field(init=False)  # When it last had a token, or arrived.
+    moved_s: float = -math.inf  # When it last left a coordinator, unless it has had a token since.
+    moving_s: float = 0  # For how long it had by then been going from one to the next, with no token.
     has_details: bool = False  # Any of the next four, which are kept until the reader takes them.
     steered: list[int] = field(default_factory=list)  # As in `Update`.
     logprobs: list[Logprobs] = field(default_factory=list)
@@ -119,7 +123,8 @@ class HeldStream(_PendingRequest):
         if not self.has_advanced:
             self.cached_tokens, self.prompt_logprobs = update.cached_tokens, update.prompt_logprobs
             self.has_advanced = bool(update.tokens)
-        self.silent_from_s = now_s if update.tokens else self.silent_from_s
+        if update.tokens:
+            self.silent_from_s, self.moved_s, self.moving_s, self.has_run = now_s, -math.inf, 0, True
         self.tokens += update.tokens
         if update.logprobs or update.steered or update.trace or update.prompt_logprobs:
             self.has_details = True
@@ -127,6 +132,11 @@ class HeldStream(_PendingRequest):
             self.steered += update.steered
             self.trace += update.trace
         self.is_out_of_room, self.losses, self.tried, self.advanced_s = update.is_out_of_room, 0, (), now_s
+
+    def on_moved(self, now_s: float, settled_s: float) -> None:
+        """One that stayed for `settled_s` was waiting its turn there, which is no stall."""
+        stayed_s, self.moved_s = now_s - self.moved_s, now_s
+        self.moving_s = self.moving_s + stayed_s if stayed_s < settled_s else 0
 
     def message(self, now_s: float) -> Start:
         job = self.job
@@ -143,6 +153,7 @@ class HeldStream(_PendingRequest):
             queued_s=self.queued_s,
             was_queued=self.was_placed,
             stalled_s=now_s - self.since_s if self.is_accepted else 0,
+            was_running=self.has_run,
         )
         if self.item is None:
             return start

@@ -84,6 +84,7 @@ class Start(_Message, frozen=True, forbid_unknown_fields=True):
     queued_s: Seconds | None = 0
     was_queued: bool = False
     stalled_s: Seconds = 0
+    was_running: bool = False  # It counts only with a good grant.
 
 
 class Told(_Message, frozen=True):
@@ -116,6 +117,12 @@ class Close(_Message, frozen=True):
 
     ticket: Id
     is_answered: bool = False  # It met one of its stops, and so was not abandoned.
+
+
+class Taken(_Message, frozen=True):
+    """The coordinator has got round to a `Start` that `was_queued`. So its front may move another stream."""
+
+    ticket: Id
 
 
 class Accepted(_Message, frozen=True):
@@ -200,4 +207,4 @@ class Refusal(_Message, frozen=True):
 
 
 ToCoordinator = Hello | Start | Close | Identify | Ask | Told | Report
-ToFront = Standing | Accepted | Waited | Update | Ended | Identity | Answer | Recorded | Refusal
+ToFront = Standing | Taken | Accepted | Waited | Update | Ended | Identity | Answer | Recorded | Refusal
