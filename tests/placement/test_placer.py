@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from relay.placement.admission import CARRIED_STREAMS
 from tests.placement.events import Table
 
 TABLES = {
@@ -51,17 +52,7 @@ TABLES = {
         ask b1                      -> b1 to 0
         ask c1
         ask d1 resumed=3
-        ask e1 resumed=3 carried=1  -> e1 200
-        hang_up a1                  -> a1 off 0
-        hang_up b1                  -> b1 off 0
-        wait 0.1                    -> e1 to 0, c1 to 0
-    """),
-    "no new request takes the window that carried streams are waiting for": ({}, """
-        ask a1 resumed=3 carried=1  -> a1 200, a1 to 0
-        ask a2 resumed=3 carried=1  -> a2 200
-        ask b1
-        token a1
-        wait 0.1                    -> a2 to 0, b1 to 0
+        ask e1 resumed=3 carried=1  -> e1 200, e1 to 0
     """),
     "a prompt whose prefill had begun elsewhere is next": ({}, """
         ask a1              -> a1 to 0
@@ -205,6 +196,19 @@ TABLES = {
 def test_each_event_has_just_these_effects(story):
     settings, events = TABLES[story]
     Table(**settings).play(events)
+
+
+def test_no_new_request_starts_while_carried_streams_wait_for_the_rings_window():
+    table = Table()
+    for number in range(CARRIED_STREAMS + 1):
+        table.ask(f"a{number}", resumed=3, carried=1)
+
+    table.play(f"""
+        ask b1
+        wait 1
+        token a0
+        wait 0.1    -> a{CARRIED_STREAMS} to 0, b1 to 0
+    """)
 
 
 def calls_for_a_second(waiting: int) -> int:

@@ -98,7 +98,7 @@ def test_accepted_streams_are_not_refused_by_a_coordinator_at_which_their_tenant
 
 @pytest.mark.parametrize("gateways", [1, 2])
 def test_running_streams_go_on_at_once_on_a_ring_that_is_full_and_has_a_queue(gateways):
-    sim = load.cluster(0.01, gateway_count=gateways, front_count=1, poison=False)
+    sim = load.cluster(0.004, stages=1, gateway_count=gateways, front_count=1, poison=False)
     streams = [sim.submit_job(load.job(sim.rng, f"t{n}", 4, 150), retries=False) for n in range(250)]
     other = sim.gateways[f"gateway-{gateways - 1}"]
     for number in range(100 * (gateways - 1)):
@@ -110,7 +110,7 @@ def test_running_streams_go_on_at_once_on_a_ring_that_is_full_and_has_a_queue(ga
     sim.crash(COORDINATOR)
     if gateways == 1:
         sim.restart(COORDINATOR)
-    sim.run_for(10)
+    sim.run_for(15)  # The ring needs 12 s to compute their last pages again.
 
     assert all(len(each.tokens) > had for each, had in running.items())
     assert all(each.tokens == sim.unsplit(each.job)[: len(each.tokens)] for each in list(running)[::10])

@@ -25,6 +25,7 @@ _SMALL_TOKENS = 128  # Among tenants that have had nothing, a prompt shorter tha
 _CHAT_TOKENS = 256  # No shorter prompt leaves the short lane, however slow the ring.
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
+CARRIED_STREAMS = 32  # Likewise of streams that were running, whose pages it is likely to have.
 MAX_PASSED_OVER = 64  # In one pass through a queue. Those behind them have had more than they have.
 _LEAVING = 0.7, 1.2  # Times the age at which a client last gave up.
 
@@ -211,12 +212,12 @@ def is_being_prefilled(record: Record, rings: Iterable[Ring]) -> bool:
 
 
 def _can_start(record: Record, ring: Ring, now_s: float) -> bool:
-    has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
     if record.was_running:
-        has_time, has_place = has_seat or ring.can_owe_more(record.queue), True
-    else:
-        has_time = has_seat or ring.can_start_more(record.queue) or _is_under_share(record, ring)
-        has_place = ring.has_place_for(record.job.tenant, record.job.weight)
+        has_time = len(ring.owed_s[record.queue]) < CARRIED_STREAMS or ring.can_owe_more(record.queue)
+        return has_time and _may_ask_for_pages(record, ring, now_s)
+    has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
+    has_time = has_seat or ring.can_start_more(record.queue) or _is_under_share(record, ring)
+    has_place = ring.has_place_for(record.job.tenant, record.job.weight)
     return has_time and has_place and _may_ask_for_pages(record, ring, now_s)
 
 
