@@ -106,7 +106,10 @@ def test_a_grant_is_spent_by_generating_the_same_tokens_again_and_again(carry):
 def test_a_tenants_full_share_refuses_new_streams_and_only_a_far_larger_one_carried_streams(
     authorizer_with, grant, tmp_path
 ):
-    authorizer, share = authorizer_with(f"{KEY} acme", accounts_in(tmp_path)), FRONTS_SHARES * MAX_OPEN_CHOICES
+    authorizer, share = (
+        authorizer_with(f"{KEY} acme", accounts_in(tmp_path)),
+        FRONTS_SHARES * MAX_OPEN_CHOICES,
+    )
 
     def admit_until_refused(start: Start) -> int:
         count = 0

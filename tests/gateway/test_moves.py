@@ -171,7 +171,9 @@ def test_a_stream_that_has_a_token_between_moves_goes_on():
 
     while cluster.now_s < 2 * STALL_S:
         cluster.take(stream.coordinator.address)
-        cluster.front.receive(stream.coordinator, [Update(stream.ticket, len(stream.tokens), [5])], cluster.now_s)
+        cluster.front.receive(
+            stream.coordinator, [Update(stream.ticket, len(stream.tokens), [5])], cluster.now_s
+        )
         fall_silent_in_turns(cluster, stream, stay_s=1)
 
     assert not stream.failure

@@ -4,35 +4,39 @@ import json
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 pytestmark = pytest.mark.long
 
+SIZES = "--rings=2", "--streams=60", "--seconds=6", "--ramp-s=2", "--tenants=20"
 
-@pytest.mark.parametrize(("loss", "gateways"), [("stage", 3), ("gateway", 3), ("gateway", 7)])
-def test_no_stream_is_wrong_or_cut_through_a_loss(loss, gateways):
-    """Of seven gateways, two reach etcd through the others."""
-    sizes = [
-        "--rings=2",
-        "--streams=60",
-        "--seconds=6",
-        "--ramp-s=2",
-        "--tenants=20",
-        f"--gateways={gateways}",
-    ]
-    command = [sys.executable, "-m", "tools", "scale", *sizes, f"--lose={loss}", "--json"]
+
+def run_through(loss: str, gateways: int, folder: Path, *options: str) -> dict[str, Any]:
+    """Its figures, once they are checked. The nodes' logs stay in `folder`."""
+    command = [sys.executable, "-m", "tools", "scale", *SIZES, f"--gateways={gateways}", f"--lose={loss}"]
+    command += [*options, f"--state-dir={folder / 'run'}", "--json"]
     run = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True, timeout=900)
 
     assert run.returncode == 0, run.stdout + run.stderr
     figures = json.loads(run.stdout.splitlines()[-1])
-    assert (figures["rings"], figures["machines"], figures["wrong"], figures["cut"]) == (
-        2,
-        12 + gateways,
-        0,
-        0,
-    )
-    assert figures["others"]["streams"] < figures["most_at_once"]  # So the loss did concern some.
-    if loss == "gateway":  # A lost stage may concern all: a twin takes a stalled ring's streams.
-        assert figures["others"]["streams"] > 0
-        assert figures["resumed"]
+    assert [figures[each] for each in ("rings", "machines", "wrong", "cut")] == [2, 12 + gateways, 0, 0]
+    assert 0 < figures["others"]["streams"] < figures["most_at_once"]  # So the loss did concern some.
+    return figures
+
+
+@pytest.mark.parametrize(("loss", "gateways"), [("stage", 3), ("gateway", 3), ("gateway", 7)])
+def test_no_stream_is_wrong_or_cut_through_a_loss(loss, gateways, tmp_path):
+    """Of seven gateways, two reach etcd through the others."""
+    assert run_through(loss, gateways, tmp_path)["resumed"] or loss == "stage"
+
+
+def test_seven_gateways_outlast_a_loss_with_all_their_workers_in_one_process(tmp_path):
+    assert run_through("gateway", 7, tmp_path, "--hollow-processes=1")["resumed"]
+
+
+def test_bills_are_exact_through_a_lost_coordinator_with_limits_for_one_tenant_in_ten(tmp_path):
+    figures = run_through("coordinator", 3, tmp_path, "--tenants=10000", "--limit-every=10")
+
+    assert figures["tenants_checked"] and not figures["wrong_bills"]

@@ -57,7 +57,7 @@ class Churn:
         self._usage_logs: dict[str, int] = {}  # With their versions.
         self._requests = Counter[str]()  # By tenant.
 
-    def run(self, first_port: int, share: float, requests: int, seconds: int) -> ChurnFigures:
+    def run(self, first_port: int | None, share: float, requests: int, seconds: int) -> ChurnFigures:
         cluster, gateways = self._cluster, self._cluster.gateways
         cluster.start_gateways(TENANTS, ["--front-processes=1"])
         cluster.start_workers(Pace(), first_port)

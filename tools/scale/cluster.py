@@ -16,8 +16,9 @@ from relay.accounts.totals import Usage
 from relay.cluster.cells import CELL_RINGS
 from relay.control.links import MAX_DATAGRAM_LINKS
 from relay.errors import UserError
+from relay.gateway.status import Node
 from relay.options import LiveOptions, arguments, flags
-from relay.system.processes import NODE_ENVIRONMENT, Process, ProcessGroup, last_line
+from relay.system.processes import NODE_ENVIRONMENT, PORT_BLOCKS, Ports, Process, ProcessGroup, last_line
 from relay.testbed.cluster import probes
 from tools.machines import Machine, Machines
 from tools.scale.engine import BusyRing
@@ -73,6 +74,7 @@ class HollowCluster:
         self.folder, self.layout, self.api_keys = folder, layout, folder / "api-keys"
         self.gateways: list[Machine] = []
         self._machines = stack.enter_context(closing(Machines(folder)))
+        self._ports = stack.enter_context(closing(Ports()))
         self._group = stack.enter_context(closing(ProcessGroup()))
         self._starving = stack.enter_context(ExitStack())
         self.hosts: dict[Path, Process] = {}  # Of hollow machines, by their folders.
@@ -92,14 +94,15 @@ class HollowCluster:
             self.gateways.append(self._machines.join(f"gateway-{number}", token, *theirs, *options))
         self.wait_until(lambda: all(each.has_said("This machine is") for each in self.gateways))
 
-    def start_workers(self, pace: Pace, first_port: int) -> None:
+    def start_workers(self, pace: Pace, first_port: int | None, processes: int | None = None) -> None:
         token, workers = self.gateways[0].token(), self.layout.workers
-        processes = self.layout.hollow_processes
+        processes = min(processes or self.layout.hollow_processes, workers)
         for number in range(processes):
             first, stop = workers * number // processes, workers * (number + 1) // processes
             folder, turn = self.folder / f"hollow-{number}", first % len(self.layout.sites)
             sites = ",".join(self.layout.sites[turn:] + self.layout.sites[:turn])
-            own = flags(count=stop - first, sites=sites, state_dir=folder, node_port=first_port + 2 * first)
+            port = first_port + 2 * first if first_port else self._ports.reserve(PORT_BLOCKS) + 1
+            own = flags(count=stop - first, sites=sites, state_dir=folder, node_port=port)
             self.hosts[folder] = self.spawn(folder.name, "machines", token, *own, *arguments(pace))
 
     def spawn(self, label: str, *part: str) -> Process:
@@ -142,77 +145,90 @@ class HollowCluster:
         logs = [(each.folder.logs / "gateway.log").read_text() for each in self.gateways]
         return sum(log.count("lease lapsed") + log.count("worker given up") for log in logs)
 
-    def prepare_loss(self, what: Loss) -> Callable[[], Lost]:
-        """Choosing takes a moment, so it is done beforehand."""
-        workers = [node for node in self.gateways[0].nodes().values() if node.role != "gateway"]
-        sound = [
-            node for node in workers if node.stage == self.layout.stages // 2 and node.health == "healthy"
-        ]
-        if not sound:
-            raise UserError("no middle stage is healthy, so none can be lost; the host may be overloaded")
-        victim = sound[-1]
-        cell = [node.name for node in workers if node.pool == victim.pool]
-        if what in ("cell", "time") and len(cell) == len(workers):
+    def prepare_loss(self, what: Loss, streams: int) -> Callable[[], Lost | None]:
+        """Choosing takes a moment, so it is done beforehand.
+
+        What it returns does nothing unless half of `streams` are running, and some can be bystanders.
+        """
+        workers, sound = list[Node](), list[Node]()
+
+        def has_a_sound_stage() -> bool:
+            workers[:] = [node for node in self.gateways[0].nodes().values() if node.role != "gateway"]
+            sound[:] = [x for x in workers if x.stage == self.layout.stages // 2 and x.health == "healthy"]
+            return bool(sound)
+
+        self.wait_until(has_a_sound_stage)
+        pool = sound[-1].pool
+        cell = [node.name for node in workers if node.pool == pool]
+        is_only_cell = len(cell) == len(workers)
+        if what in ("cell", "time") and is_only_cell:
             raise UserError(
                 "this cluster has only one cell, so none could take its streams; give more --rings"
             )
-        return {
-            "stage": lambda: self._lose_stage(cell, is_only_cell=len(cell) == len(workers)),
-            "cell": lambda: self._lose_cell(cell),
-            "gateway": self._lose_gateway,
-            "etcd": self._lose_etcd,
-            "time": lambda: self._starve_cell(victim.pool, cell),
-        }[what]
 
-    def _busy_rings(self, cell: Collection[str]) -> list[BusyRing]:
-        """As they are now, since a false alarm may have changed a ring or moved its streams.
+        def lose() -> Lost | None:
+            busy = self._busy_rings()
+            if 2 * sum(len(ring.settled) for ring in busy) < streams:
+                return None
+            rings = [ring for ring in busy if ring.stages[0] in cell]
+            return {
+                "stage": lambda: self._lose_stage(rings, is_only_cell=is_only_cell),
+                "cell": lambda: self._lose_cell(cell, rings),
+                "coordinator": self._lose_coordinator,
+                "gateway": self._lose_gateway,
+                "etcd": self._lose_etcd,
+                "time": lambda: self._starve_cell(pool, rings),
+            }[what]()
 
-        Waits until there is one: during a repair, a stream is on no ring.
-        """
-        files, rings = [folder / RINGS for folder in self.hosts], list[BusyRing]()
+        return lose
 
-        def has_found_some() -> bool:
-            for file, process in zip(files, self.hosts.values(), strict=True):
-                file.unlink(missing_ok=True)
-                process.send_signal(signal.SIGUSR1)
-            self.wait_until(lambda: all(file.exists() for file in files))
-            for file in files:
-                written = msgspec.json.decode(file.read_bytes(), type=list[BusyRing])
-                rings.extend(ring for ring in written if ring.stages[0] in cell)
-            return bool(rings)
-
-        self.wait_until(has_found_some)
-        return rings
+    def _busy_rings(self) -> list[BusyRing]:
+        """As they are now, since a false alarm may have changed a ring or moved its streams."""
+        files = [folder / RINGS for folder in self.hosts]
+        for file, process in zip(files, self.hosts.values(), strict=True):
+            file.unlink(missing_ok=True)
+            process.send_signal(signal.SIGUSR1)
+        self.wait_until(lambda: all(file.exists() for file in files))
+        return [
+            ring for file in files for ring in msgspec.json.decode(file.read_bytes(), type=list[BusyRing])
+        ]
 
     def _power_off(self, workers: Sequence[str]) -> None:
         for folder, process in self.hosts.items():
             (folder / TO_LOSE).write_text("\n".join(workers))
             process.send_signal(signal.SIGUSR2)
 
-    def _lose_stage(self, cell: Sequence[str], *, is_only_cell: bool) -> Lost:
+    def _lose_stage(self, rings: Sequence[BusyRing], *, is_only_cell: bool) -> Lost | None:
         """The middle one of the cell's busiest ring. If there are other cells, only they are bystanders."""
-        rings = self._busy_rings(cell)
-        busiest = max(rings, key=lambda ring: len(ring.seeds))
+        if not (busiest := max(rings, key=lambda ring: len(ring.settled), default=None)):
+            return None
+        has_bystanders = any(seed not in busiest.seeds for ring in rings for seed in ring.settled)
+        if is_only_cell and self.layout.rings > 1 and not has_bystanders:
+            return None
         self._power_off([busiest.stages[len(busiest.stages) // 2]])
         return Lost(_seeds_of([busiest] if is_only_cell else rings))
 
-    def _lose_cell(self, cell: Sequence[str]) -> Lost:
-        lost = Lost(_seeds_of(self._busy_rings(cell)))
+    def _lose_cell(self, cell: Sequence[str], rings: Sequence[BusyRing]) -> Lost:
         self._power_off(cell)
-        return lost
+        return Lost(_seeds_of(rings))
 
-    def _starve_cell(self, pool: str | None, workers: Sequence[str]) -> Lost:
+    def _starve_cell(self, pool: str | None, rings: Sequence[BusyRing]) -> Lost:
         """Until `mend`."""
         configs = ((each, each.folder.node_config().pools) for each in self.gateways)
         starved = [each for each, pools in configs if any(one.id == pool and one.is_held for one in pools)]
-        lost = Lost(_seeds_of(self._busy_rings(workers)), [each.url for each in starved])
         self._starving.enter_context(
             held_to(STARVED_SHARE, with_descendants(each.process.pid for each in starved))
         )
-        return lost
+        return Lost(_seeds_of(rings), [each.url for each in starved])
 
     def mend(self) -> None:
         self._starving.close()
+
+    def _lose_coordinator(self) -> Lost | None:
+        if not (coordinator := self.gateways[0].child("gateway")):
+            return None
+        coordinator.kill()
+        return Lost(urls=[self.gateways[0].url])
 
     def _lose_gateway(self) -> Lost:
         (gateway := self.gateways.pop(0)).power_off()  # The founder, which is the likeliest to lead etcd.

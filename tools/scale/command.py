@@ -3,9 +3,11 @@
 import json
 import math
 import re
+import shutil
+import tempfile
 import time
-from collections.abc import Mapping
-from contextlib import ExitStack
+from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Annotated
@@ -17,16 +19,16 @@ from relay.cli.common.admin import Cluster
 from relay.cli.common.groups import with_groups
 from relay.errors import UserError
 from relay.options import NodeOptions, check_site, listed
-from relay.system.processes import temporary_folder, wait_until
-from tools.scale.options import SITES, Loss, Pace, Traffic
+from relay.system.processes import PORT_BLOCKS, Ports, temporary_folder, wait_until
+from tools.scale.options import SITES, Limited, Loss, Pace, Traffic
 
-FIRST_PORT = 16000
 Json = Annotated[bool, Option("--json", help="Print the figures as one line of JSON.")]
-FirstPort = Annotated[int, Option(min=1, max=60_000, help="Hollow workers take free ports from here on.")]
+FirstPort = Annotated[
+    int | None,
+    Option(min=1, max=60_000, help="Hollow workers take free ports from here on.", show_default="any"),
+]
 Start = Annotated[float | None, Option(help="Seconds since the epoch.", show_default="now")]
 StateDir = Annotated[Path | None, Option(help="A new folder, in which the logs are kept.")]
-
-Limited = Annotated[int, Option(min=0, help="So many large tenants get limits, too high to be reached.")]
 
 scale = typer.Typer(add_completion=False, pretty_exceptions_enable=False)
 
@@ -37,6 +39,7 @@ def whole_run(
     context: typer.Context,
     traffic: Traffic,
     pace: Pace,
+    limits: Limited,
     rings: Annotated[int, Option(min=1, max=1000, help="Of four hollow stages each.")] = 4,
     gateways: Annotated[int | None, Option(min=1, max=100, show_default="two for each cell, or 3")] = None,
     tenants: Annotated[int, Option(min=1, max=100_000, help="Each has an API key.")] = 10_000,
@@ -44,10 +47,10 @@ def whole_run(
         list[Loss] | None,
         Option(help="After a third of --seconds. If repeated, each has a run, on what the last one left."),
     ] = None,
-    limited: Limited = 0,
+    hollow_processes: Annotated[int | None, Option(min=1, show_default="enough that none is full")] = None,
     idle_s: Annotated[int, Option(min=0, help="First, a run of this long with no streams.")] = 0,
     state_dir: StateDir = None,
-    node_port: FirstPort = FIRST_PORT,
+    node_port: FirstPort = None,
     as_json: Json = False,
 ) -> None:
     """Load real gateways, with hollow workers. Exits 1 for a wrong or cut stream, or a wrong bill."""
@@ -65,22 +68,22 @@ def whole_run(
         cluster = HollowCluster(_new_folder(state_dir, stack), layout, stack)
         tell(f"Starting {layout.gateways} gateways")
         cluster.start_gateways(tenants, ["--front-processes=1"])
-        if limited:
-            set_limits(Cluster(state_dir=cluster.gateways[0].folder.path), cluster.api_keys, limited)
-        cluster.start_workers(pace, node_port)
-        await_forming(cluster, tell)
+        cluster.start_workers(pace, node_port, hollow_processes)
+        least = await_forming(cluster, tell)
         formed_s = round(time.monotonic() - began_s, 1)
+        set_limits(Cluster(state_dir=cluster.gateways[0].folder.path), cluster.api_keys, limits)
         runs = [(Traffic(streams=0, seconds=idle_s), Loss.NOTHING)] if idle_s else []
         runs += [(traffic, loss) for loss in lose or [Loss.NOTHING]]
         has_failed, so_far = False, list[Outcome]()
         for load, loss in runs:
             tell(f"Running {load.streams:,} streams, and losing {loss}")
-            figures, outcomes = measure(cluster, load, pace, loss)
+            figures, outcomes = measure(cluster, load, pace, loss, least)
             so_far += outcomes
+            least = least if loss is Loss.NOTHING else (1, 0)
             if len(cluster.gateways) == layout.gateways:  # A lost one's last two seconds are missing.
                 figures |= usage_check(so_far, cluster.usage())
             has_failed |= _show(figures | {"formed_s": formed_s}, as_json=as_json)
-    raise typer.Exit(has_failed)
+        raise typer.Exit(has_failed)
 
 
 @scale.command()
@@ -90,7 +93,7 @@ def squeeze(
     gateway_cores: Annotated[int, Option(min=1, help="The hollow machines get the other cores.")] = 2,
     seconds: Annotated[int, Option(min=1, help="How long the squeeze lasts.")] = 20,
     state_dir: StateDir = None,
-    node_port: FirstPort = FIRST_PORT,
+    node_port: FirstPort = None,
 ) -> None:
     """Starve the gateways of processor time for a while. Exits 1 unless all is well a minute afterwards."""
     from tools.scale.cluster import STAGES, HollowCluster, Layout
@@ -104,7 +107,7 @@ def squeeze(
     with ExitStack() as stack:
         cluster = HollowCluster(_new_folder(state_dir, stack), layout, stack)
         figures = run_squeeze(cluster, cores, node_port, seconds, partial(_tell, time.monotonic()))
-    raise typer.Exit(_show(figures, as_json=True) or figures["whole_after_s"] > RECOVERY_S)
+        raise typer.Exit(_show(figures, as_json=True) or figures["whole_after_s"] > RECOVERY_S)
 
 
 @scale.command()
@@ -116,7 +119,7 @@ def churn(
     requests: Annotated[int, Option(min=100, help="In all the usage logs together.")] = 143_000,
     seconds: Annotated[int, Option(min=10, help="For which the agents are held back and watched.")] = 120,
     state_dir: StateDir = None,
-    node_port: FirstPort = FIRST_PORT,
+    node_port: FirstPort = None,
 ) -> None:
     """Have busy gateways copy and add up usage. Exits 1 if etcd fails, a total is wrong or a log is long."""
     from tools.scale.churn import Churn
@@ -125,8 +128,8 @@ def churn(
     with ExitStack() as stack:
         cluster = HollowCluster(_new_folder(state_dir, stack), Layout.of(2, gateways), stack)
         figures = Churn(cluster, partial(_tell, time.monotonic())).run(node_port, share, requests, seconds)
-    typer.echo(json.dumps(figures._asdict()))
-    raise typer.Exit(not figures.has_passed)
+        typer.echo(json.dumps(figures._asdict()))
+        raise typer.Exit(not figures.has_passed)
 
 
 @scale.command()
@@ -140,7 +143,7 @@ def machines(
     count: Annotated[int, Option(min=1, max=500, help="A core carries about 100.")] = 48,
     sites: Annotated[str, Option(help="The machines take these in turn.")] = ",".join(SITES[:4]),
     advertise: Annotated[str, Option(help="The address that others reach this host by.")] = "127.0.0.1",
-    node_port: FirstPort = FIRST_PORT,
+    node_port: FirstPort = None,
 ) -> None:
     """Join hollow machines to a cluster, in this one process, until it is killed."""
     import uvloop
@@ -148,6 +151,8 @@ def machines(
     from relay.cluster.joining.token import parse_token
     from tools.scale.machines import run_machines
 
+    ports = Ports()  # They are held until this process ends.
+    node_port = node_port or ports.reserve(PORT_BLOCKS) + 1
     named = [check_site(site) for site in listed(sites)] or [None]
     nodes = [
         NodeOptions(
@@ -198,12 +203,12 @@ def clients(
 def limits(
     cluster: Cluster,
     api_keys: Annotated[Path, Option(help="As given to `clients`.")],
-    limited: Limited = 24,
+    limits: Limited,
 ) -> None:
-    """Give some tenants limits that are too high to be reached, so that they use the rate limiters."""
+    """Give some tenants, by default one in ten, limits that are too high to be reached."""
     from tools.scale.run import set_limits
 
-    set_limits(cluster, api_keys, limited)
+    set_limits(cluster, api_keys, Limited(limit_every=10) if limits == Limited() else limits)
 
 
 @scale.command()
@@ -262,10 +267,24 @@ def report(
     raise typer.Exit(_show({**summary(outcomes), **figures}, as_json=as_json))
 
 
+@contextmanager
+def _folder_whose_logs_outlast_a_failure() -> Iterator[Path]:
+    with temporary_folder("-relay-scale") as folder:
+        try:
+            yield folder
+        except Exception as error:
+            if not isinstance(error, typer.Exit) or error.exit_code:
+                kept = Path(tempfile.mkdtemp("-relay-scale-logs"))
+                for log in folder.rglob("*.log"):
+                    shutil.move(log, kept / "-".join(log.relative_to(folder).parts))
+                typer.echo(f"The nodes' logs are in {kept}", err=True)
+            raise
+
+
 def _new_folder(state_dir: Path | None, stack: ExitStack) -> Path:
     if state_dir and state_dir.exists():
         raise UserError(f"{state_dir} exists; give --state-dir a new folder")
-    folder = state_dir or stack.enter_context(temporary_folder("-relay-scale"))
+    folder = state_dir or stack.enter_context(_folder_whose_logs_outlast_a_failure())
     folder.mkdir(parents=True, exist_ok=True)
     return folder.absolute()
 

@@ -27,6 +27,7 @@ TRIP_S = 0.2  # Until a stream's first token.
 STEP_S = 0.025  # Between one sending of tokens and the next.
 BATCHES_APART_S = 0.25  # A real ring that is idle sends one at every heartbeat.
 BROKEN_AFTER_S = 0.5  # With no batch back.
+SETTLED_S = 1.5
 
 
 @dataclass(slots=True)
@@ -35,12 +36,14 @@ class Stream:
     tokens: list[int]
     sent: int
     pages: int
+    since_s: float
 
 
 @dataclass(frozen=True)
 class BusyRing:
     stages: list[str]  # Its workers' names.
     seeds: list[int]  # Of its streams.
+    settled: list[int]  # Of those that have tokens, and have been here for `SETTLED_S`.
 
 
 class HollowEngine:
@@ -67,7 +70,9 @@ class HollowEngine:
         if not (self._ours and self.streams):
             return None
         stages = [stage.worker.name for stage in self._ours.plan.stages]
-        return BusyRing(stages, [stream.seed for stream in self.streams.values()])
+        streams, before_s = self.streams.values(), time.monotonic() - SETTLED_S
+        settled = [each.seed for each in streams if each.sent and each.since_s < before_s]
+        return BusyRing(stages, [each.seed for each in streams], settled)
 
     def holds(self, shard: Shard | None) -> bool:
         return self._has_layers
@@ -122,7 +127,8 @@ class HollowEngine:
     def _admit(self, submit: ring.Submit, source: GatewayId) -> None:
         job, seed = submit.job, submit.job.sampling.seed
         tokens = answer(first_token(job.prompt), seed, job.max_tokens)
-        stream = Stream(seed, tokens, len(submit.committed), pages_for(len(job.prompt) + job.max_tokens))
+        pages = pages_for(len(job.prompt) + job.max_tokens)
+        stream = Stream(seed, tokens, len(submit.committed), pages, time.monotonic())
         self.streams[source, submit.ticket] = stream
         self._wait(time.monotonic() + TRIP_S, source, submit.ticket, stream)
         self.perform([Respond(source, ring.Admission(submit.ticket, "admitted"))])

@@ -12,6 +12,7 @@ SITES = ("sydney", "melbourne", "perth", "brisbane", "adelaide", "hobart", "darw
 class Loss(StrEnum):
     NOTHING = "nothing"
     STAGE = "stage"
+    COORDINATOR = "coordinator"  # Its front survives, and its agent starts it again.
     GATEWAY = "gateway"
     CELL = "cell"  # All its workers.
     ETCD = "etcd"  # All its members, which every cell shares.
@@ -29,6 +30,14 @@ class Pace:
     @property
     def interval_s(self) -> float:
         return self.tokens_at_once / self.tokens_per_s
+
+
+@dataclass(frozen=True, kw_only=True)
+class Limited:
+    """The tenants that get limits, too high to be reached."""
+
+    limited: Annotated[int, Option(min=0, help="So many of the largest tenants get limits.")] = 0
+    limit_every: Annotated[int, Option(min=0, help="One in so many of all tenants gets limits.")] = 0
 
 
 @dataclass(frozen=True, kw_only=True)

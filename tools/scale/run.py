@@ -14,16 +14,18 @@ from relay.options import arguments, flags
 from relay.system.disk import write_whole
 from relay.system.processes import POLL_S, Process, last_line
 from tools.scale.cluster import HollowCluster, Lost
-from tools.scale.options import Loss, Pace, Traffic
+from tools.scale.options import Limited, Loss, Pace, Traffic
 from tools.scale.outcomes import AFTER_LOSS_S, Outcome, bystanders, read_outcomes, summary
 from tools.scale.usage import Meter
 
 STREAMS_A_PROCESS = 2200
 LOOK_EVERY_S, WORKERS_LOOKED_AT_PER_S = 1.0, 400
 SETTLED_S = 30.0  # With no further ring for this long, the run goes on, and reports those that it has.
+LATEST_LOSS_S, MOST_LOADS = 15, 5
 
 
-def await_forming(cluster: HollowCluster, tell: Callable[[str], None]) -> None:
+def await_forming(cluster: HollowCluster, tell: Callable[[str], None]) -> tuple[int, int]:
+    """Returns the rings that serve, and the workers."""
     layout, last, changed_s = cluster.layout, (-1, -1), math.inf
 
     def has_formed() -> bool:
@@ -40,6 +42,7 @@ def await_forming(cluster: HollowCluster, tell: Callable[[str], None]) -> None:
 
     cluster.wait_until(has_formed)
     cluster.end_forming()
+    return last
 
 
 class Load:
@@ -75,29 +78,62 @@ def sleep_until(at_s: float) -> None:
     time.sleep(max(at_s - time.time(), 0))
 
 
-def set_limits(cluster: Cluster, api_keys: Path, count: int) -> None:
-    """For the tenants that follow the largest. Each of their requests then waits for a rate limiter."""
-    tenants = list(dict.fromkeys(read_keys(api_keys).values()))[1 : 1 + count]
-    settings = [SetTenant(name, max_streams=10**6, tokens_per_minute=10**10) for name in tenants]
-    cluster.call("POST", "tenants", list[Tenant], settings)
+def set_limits(cluster: Cluster, api_keys: Path, limited: Limited) -> None:
+    """Each request of those tenants then waits for a rate limiter."""
+    tenants, every = list(dict.fromkeys(read_keys(api_keys).values())), limited.limit_every
+    names = dict.fromkeys(tenants[1 : 1 + limited.limited] + (tenants[every - 1 :: every] if every else []))
+    if settings := [SetTenant(name, max_streams=10**6, tokens_per_minute=10**10) for name in names]:
+        cluster.call("POST", "tenants", list[Tenant], settings)
+
+
+def _await_serving(cluster: HollowCluster, least_rings: int, least_workers: int) -> tuple[int, int]:
+    """Returns the reading that ended the wait. A false alarm may spoil the next."""
+    rings = workers = 0
+
+    def serves() -> bool:
+        nonlocal rings, workers
+        rings, workers = cluster.progress()
+        return rings >= least_rings and workers >= least_workers
+
+    cluster.wait_until(serves)
+    return rings, workers
+
+
+def _strike(lose: Callable[[], Lost | None], seconds: range) -> tuple[Lost | None, int]:
+    """In the first of these at which the streams are ready for it."""
+    for second in seconds:
+        sleep_until(second)
+        lost_s = int(time.time())
+        if lost := lose():
+            return lost, lost_s
+    return None, seconds.start
 
 
 def measure(
-    cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss
+    cluster: HollowCluster, traffic: Traffic, pace: Pace, loss: Loss, least: tuple[int, int]
 ) -> tuple[dict[str, object], list[Outcome]]:
-    """A loss comes after a third of the steady time."""
-    cluster.wait_until(lambda: cluster.progress()[0])
-    layout, (rings, workers) = cluster.layout, cluster.progress()
-    lose = None if loss == "nothing" else cluster.prepare_loss(loss)
-    load, lapsed_before = Load(cluster, traffic, pace), cluster.lapses()
-    sleep_until(load.steady.start)
-    meter, lost_s = Meter(), load.steady.start + traffic.seconds // 3
-    sleep_until(lost_s)
-    lost = lose() if lose else None
-    sleep_until(lost_s + traffic.seconds // 3)
-    cluster.mend()
-    sleep_until(load.steady.stop)
-    used, outcomes = meter.read(), load.outcomes()
+    """It begins with the `least` rings and workers. A loss comes after a third of the steady time.
+
+    If a false alarm has sent every stream to one ring, they stay there, and a loss would have no bystander.
+    Then that load runs to its end with no loss, and counts, and another follows.
+    """
+    layout, lapsed_before, outcomes = cluster.layout, cluster.lapses(), list[Outcome]()
+    for _ in range(MOST_LOADS):
+        rings, workers = _await_serving(cluster, *least)
+        lose = None if loss == "nothing" else cluster.prepare_loss(loss, traffic.streams)
+        load = Load(cluster, traffic, pace)
+        sleep_until(load.steady.start)
+        meter, due_s = Meter(), load.steady.start + traffic.seconds // 3
+        lost, lost_s = _strike(lose, range(due_s, due_s + LATEST_LOSS_S)) if lose else (None, due_s)
+        sleep_until(lost_s + traffic.seconds // 3)
+        cluster.mend()
+        sleep_until(load.steady.stop)
+        used, last_outcomes = meter.read(), load.outcomes()
+        outcomes += last_outcomes
+        if lost or not lose:
+            break
+    else:
+        raise UserError("too few streams ran, or all on one ring, so nothing was lost; try fewer --streams")
     figures = {
         "rings": rings,
         "machines": workers + layout.gateways,
@@ -109,7 +145,7 @@ def measure(
         "processes": {kind: use._asdict() for kind, use in used.items()},
     }
     if lost:
-        others = unconcerned(outcomes, lost, lost_s)
+        others = unconcerned(last_outcomes, lost, lost_s)
         span_s = min(AFTER_LOSS_S, traffic.seconds // 3)
         figures |= {"lost": loss, "others": bystanders(others, lost_s, span_s)}
     return figures, outcomes

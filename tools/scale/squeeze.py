@@ -36,7 +36,7 @@ def split_cores(for_gateways: int) -> Cores:
 
 
 def run_squeeze(
-    cluster: HollowCluster, cores: Cores, first_port: int, seconds: int, tell: Callable[[str], None]
+    cluster: HollowCluster, cores: Cores, first_port: int | None, seconds: int, tell: Callable[[str], None]
 ) -> dict[str, Any]:
     """`whole_after_s` is the last look at which a ring or a worker was missing, or a lease had lapsed."""
     cluster.start_gateways(TENANTS, ["--front-processes=1"])
