@@ -48,9 +48,7 @@ Claude Code's reminders beside a result go at that result's end.
 | `{"name": ..., "parameters": ...}` | Llama 3 | Parallel calls in the history are shown one at a time. |
 | Harmony's channels | gpt-oss | One call a turn. The `analysis` channel is the reasoning. |
 | `<tool_call>name<arg_key>...` or `<invoke name=...>` | GLM-4.5 to 5, MiniMax M2 | Values are typed by the tool's schema. |
-| DSML | DeepSeek V3.2 | It was published with no template, so Relay has one. The model marks each value as a string or as JSON. |
 | a name and JSON, between special tokens | DeepSeek V3, V3.1 and R1, Kimi K2 | DeepSeek's tools are described in the system message. |
-| `<\|tool_call>call:name{key:...}` | Gemma 4 | Arguments arrive as JSON. A `strict` tool's keys may come in any order, since the model sorts them. |
 | `[TOOL_CALLS]` | Mistral, from Nemo on | Past calls get ids of the kind that the template expects, as Kimi's do. |
 | anything else, or no tools | SmolLM2, Gemma 3, the toy | The tools are described in the system message, in the first format. |
 

@@ -28,7 +28,6 @@ def call_with(form: CallFormat, value: object, is_ascii: bool) -> str:
     is_bare = isinstance(value, str) or (form is CallFormat.XML and not isinstance(value, list | dict))
     text = str(value) if is_bare else json.dumps(value, ensure_ascii=is_ascii)
     before, between, after, then = marks.parameter
-    between = between if is_bare else marks.before_json or between
     parameter = f"{before}p{between}{text}{after}{then}"
     return f"{marks.begin}{marks.call}f{marks.named}{parameter}{marks.end_call}{marks.end}"
 

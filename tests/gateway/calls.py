@@ -9,15 +9,15 @@ from relay.front.prompt.served_model import ServedModel
 from relay.front.tools.parser import OutputParser
 from relay.front.tools.parts import Call
 from relay.front.tools.syntax import Syntax
-from relay.grammar.calls.formats import MARKS, STRING_MARK, CallFormat
+from relay.grammar.calls.formats import MARKS, CallFormat
 from tests.gateway.conversations import CHECKPOINT, allows, parse
-from tests.gateway.families import FILES, FORMATS
+from tests.gateway.families import FOLDER, FORMATS
 from tests.gateway.scripted import ScriptedGateway
-from tests.gateway.templates import GEMMA, LLAMA, QWEN, QWEN_CODER
+from tests.gateway.templates import LLAMA, QWEN, QWEN_CODER
 
 TAGGED, XML, BARE, *_ = CallFormat
-TEMPLATES = {form: FILES[name].read_text() for name, form in FORMATS.items()}
-TEMPLATES |= {TAGGED: QWEN, XML: QWEN_CODER, BARE: LLAMA, CallFormat.GEMMA: GEMMA}
+TEMPLATES = {form: (FOLDER / f"{name}.jinja").read_text() for name, form in FORMATS.items()}
+TEMPLATES |= {TAGGED: QWEN, XML: QWEN_CODER, BARE: LLAMA}
 CALLS = [("sh", {"cmd": "rm a/b", "env": {"x": 1}, "n": 25}), ("sh", {"cmd": "pwd"})]
 
 
@@ -31,14 +31,6 @@ def gateway_for(tmp_path_factory):
     return gateway
 
 
-def in_notation(value: object) -> str:
-    if isinstance(value, dict):
-        return "{" + ",".join(f"{key}:{in_notation(each)}" for key, each in value.items()) + "}"
-    if isinstance(value, list):
-        return "[" + ",".join(map(in_notation, value)) + "]"
-    return STRING_MARK + value + STRING_MARK if isinstance(value, str) else json.dumps(value)
-
-
 def written(form: CallFormat, calls: list[tuple[str, dict]]) -> str:
     marks = MARKS[form]
 
@@ -47,18 +39,12 @@ def written(form: CallFormat, calls: list[tuple[str, dict]]) -> str:
             return json.dumps({"name": name, "arguments": arguments})
         head = marks.namespace + name + marks.named.replace("#", "0")
         if not marks.parameter:
-            return head + (in_notation(arguments) if marks.has_notation else json.dumps(arguments))
+            return head + json.dumps(arguments)
         before, between, after, then = marks.parameter
         values = (
-            key
-            + (
-                between + each
-                if isinstance(each, str)
-                else (marks.before_json or between) + json.dumps(each, ensure_ascii=False)
-            )
-            for key, each in arguments.items()
+            (key, each if isinstance(each, str) else json.dumps(each)) for key, each in arguments.items()
         )
-        return head + "".join(before + value + after + then for value in values)
+        return head + "".join(before + key + between + value + after + then for key, value in values)
 
     whole = (marks.call + call(*each) + marks.end_call for each in calls)
     return marks.begin + ("; " if marks.between is None else marks.between).join(whole) + marks.end

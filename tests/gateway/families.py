@@ -12,7 +12,6 @@ from relay.front.tools.parser import OutputParser
 from relay.front.tools.parts import joined
 from relay.front.tools.syntax import Syntax
 from relay.grammar.calls.formats import CallFormat
-from relay.model.architectures.deepseek_v32 import DEEPSEEK_V32
 from tests.gateway.conversations import CHECKPOINT
 
 SCHEMA = {
@@ -47,10 +46,7 @@ FORMATS = {
     "Mistral-Small-3.2-24B-Instruct-2506": CallFormat.MISTRAL,
     "mistralai-Ministral-3-14B-Reasoning-2512": CallFormat.MISTRAL,
     "openai-gpt-oss-120b": CallFormat.HARMONY,
-    "DeepSeek-V3.2": CallFormat.DSML,
 }
-OURS = {"DeepSeek-V3.2": DEEPSEEK_V32.chat_template}  # It was published with none.
-FILES = {name: OURS.get(name) or FOLDER / f"{name}.jinja" for name in FORMATS}
 ALL = pytest.mark.parametrize("name", FORMATS)
 GPT_OSS, NEMO = "openai-gpt-oss-120b", "mistralai-Mistral-Nemo-Instruct-2407"
 TOOLS = [{"function": {"name": "f", "description": "Does it.", "parameters": SCHEMA | {"type": "object"}}}]
@@ -58,7 +54,7 @@ TOOLS = [{"function": {"name": "f", "description": "Does it.", "parameters": SCH
 
 @cache
 def model_of(name: str) -> ServedModel:
-    return ServedModel(CHECKPOINT, template=FILES[name])
+    return ServedModel(CHECKPOINT, template=FOLDER / f"{name}.jinja")
 
 
 def blocks_of(syntax: Syntax, text: str, cuts=()) -> list[tuple[str, str]]:

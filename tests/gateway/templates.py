@@ -34,24 +34,6 @@ LLAMA = """\
 {"name": "{{ call.function.name }}", "parameters": {{ call.function.arguments | tojson }}}
 {%- endfor %}
 {% endfor %}"""
-GEMMA = """\
-{%- macro spelled(x) %}
-{%- if x is string %}<|"|>{{ x }}<|"|>
-{%- elif x is mapping %}{{ "{" }}{% for key, each in x | dictsort %}{{ key }}:{{ spelled(each) }}
-{{- "," * (not loop.last) }}{% endfor %}}
-{%- elif x is sequence %}[{% for each in x %}{{ spelled(each) }}{{ "," * (not loop.last) }}{% endfor %}]
-{%- else %}{{ x | lower if x is boolean else x }}{% endif %}
-{%- endmacro %}
-{%- if tools %}{{ tools | tojson }}{% endif %}
-{%- for message in messages %}<|turn>{{ message.role }}
-{{ message.content.split("<channel|>")[-1] }}
-{%- for call in message.tool_calls %}
-<|tool_call>call:{{ call.function.name }}{{ spelled(call.function.arguments) }}<tool_call|>
-{%- endfor %}<turn|>
-{% endfor %}
-{%- if add_generation_prompt and messages[-1].role != "tool" %}<|turn>model
-{% if reasoning_effort == 'high' %}<|channel>thought
-{% endif %}{% endif %}"""
 
 # Each has a habit of some real template's.
 CARELESS = {

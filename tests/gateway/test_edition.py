@@ -10,7 +10,7 @@ from relay.control.fingerprint import worker_fingerprint
 from relay.front.prompt.served_model import ServedModel
 from relay.model.checkpoint import TOY, open_checkpoint
 from tests.gateway.conversations import EVERYWHERE, HELLO, ORDINARY, called, parse
-from tests.gateway.families import FOLDER, FORMATS, OURS
+from tests.gateway.families import FOLDER, FORMATS
 from tools.random_model import write_random_checkpoint
 
 # Add a line for each version. Never change one that has been released.
@@ -44,7 +44,7 @@ def test_requests_become_the_jobs_that_they_did_when_this_version_was_named(tmp_
     folder = write_random_checkpoint(tmp_path, vocabulary=tokenizer.get_vocab_size())
     tokenizer.save(str(folder / "tokenizer.json"))
     digest = hashlib.sha256()
-    for template in (FOLDER / f"{name}.jinja" for name in sorted(FORMATS.keys() - OURS.keys())):
+    for template in (FOLDER / f"{name}.jinja" for name in sorted(FORMATS)):
         model = ServedModel(open_checkpoint(folder), template=template)
         is_dated = "strftime" in template.read_text()
         for fields in REQUESTS:

@@ -30,7 +30,7 @@ from tests.gateway.conversations import (
 )
 from tests.gateway.families import (
     ALL,
-    FILES,
+    FOLDER,
     FORMATS,
     GPT_OSS,
     NEMO,
@@ -54,15 +54,7 @@ MOST_CALLS = {
 }  # Their templates end the turn there.
 END_OF_TURN = ("<|call|>", "<|endoftext|>", "<|im_end|>", "[e~[", "<\uff5cend")
 # What follows the prompt, in a reply that has calls alone.
-FIRST_MARKS = (
-    "<tool_call>",
-    "<minimax:",
-    "<\uff5ctool",
-    "<\uff5cDSML",
-    "<|tool_calls",
-    "[TOOL_CALLS]",
-    " to=",
-)
+FIRST_MARKS = ("<tool_call>", "<minimax:", "<\uff5ctool", "<|tool_calls", "[TOOL_CALLS]", " to=")
 
 arguments = st.fixed_dictionaries(
     {},
@@ -134,7 +126,7 @@ def test_a_grammar_allows_what_the_template_writes_and_no_wrong_value(name, choi
 def tagged(tmp_path_factory):
     """A random model with the toy's tokens, and each family's tags as special ones."""
     tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
-    tags = {tag for file in FILES.values() for tag in TAGS.findall(file.read_text())}
+    tags = {tag for file in FOLDER.iterdir() for tag in TAGS.findall(file.read_text())}
     tokenizer.add_special_tokens(sorted(tags | {"<|constrain|>"}))
     folder = write_random_checkpoint(tmp_path_factory.mktemp("tagged"), vocabulary=tokenizer.get_vocab_size())
     tokenizer.save(str(folder / "tokenizer.json"))
@@ -145,7 +137,7 @@ def tagged(tmp_path_factory):
 @ALL
 def test_a_forced_call_is_valid_and_may_be_framed_by_the_models_special_tokens(tagged, name):
     model, named = (
-        ServedModel(tagged, template=FILES[name]),
+        ServedModel(tagged, template=FOLDER / f"{name}.jinja"),
         {"type": "function", "function": {"name": "open"}},
     )
     closing = {str(model.token_named(tag)): 100 for tag in ("</think>", "[/THINK]", "<|end|>")}
@@ -223,45 +215,6 @@ def test_harmony_puts_a_schema_on_the_final_message_alone():
     assert allows(model, grammar, f"{THOUGHT}<|channel|>final<|message|>42")
     assert allows(model, grammar, "<|channel|>final<|message|>42")
     assert not allows(model, grammar, f"{THOUGHT}<|channel|>final<|message|>many")
-
-
-@pytest.mark.parametrize("thinks", [False, True])
-def test_deepseek_v3_2_is_served_with_our_template_which_keeps_only_the_last_turns_thoughts(thinks, tmp_path):
-    sizes = {"index_n_heads": 2, "index_head_dim": 16, "index_topk": 8, "vocabulary": 4096}
-    folder = write_random_checkpoint(tmp_path, kinds="latent", model_type="deepseek_v32", **sizes)
-    shutil.copy(TOY / "tokenizer.json", folder)
-    (folder / "tokenizer_config.json").write_text("{}")
-    messages = [
-        {"role": "user", "content": "A"},
-        {"role": "assistant", "reasoning": "Old.", "content": "B"},
-        {"role": "user", "content": "C"},
-        {"role": "assistant", "reasoning": "New.", "tool_calls": [called("a", {"s": "1", "n": 1})]},
-        {"role": "tool", "tool_call_id": "a", "content": "D"},
-    ]
-
-    text = prompt(
-        ServedModel(open_checkpoint(folder)), messages=messages, chat_template_kwargs={"thinking": thinks}
-    )
-
-    assert text.replace("\uff5c", "|").replace("\u2581", " ") == (
-        "<|begin of sentence|><|User|>A<|Assistant|></think>B<|end of sentence|>"
-        f"<|User|>C<|Assistant|>{'<think>New.' * thinks}</think>\n\n"
-        '<|DSML|function_calls>\n<|DSML|invoke name="open">\n'
-        '<|DSML|parameter name="s" string="true">1</|DSML|parameter>\n'
-        '<|DSML|parameter name="n" string="false">1</|DSML|parameter>\n'
-        "</|DSML|invoke>\n</|DSML|function_calls><|end of sentence|>\n\n"
-        "<function_results>\n<result>D</result>\n</function_results>\n\n"
-        f"{'<think>' if thinks else '</think>'}"
-    )
-
-
-def test_in_dsml_the_model_says_whether_a_value_is_a_string():
-    tools = [{"function": {"name": "f", "parameters": {"properties": {"a": {}, "b": {}}}}}]
-    name, call = "DeepSeek-V3.2", {"a": "12", "b": 12, "c": "null", "d": None}
-
-    [(_, found)] = blocks_of(parse(model_of(name), tools=tools).syntax, written(name, [call], tools))
-
-    assert json.loads(found) == call
 
 
 def test_harmony_shows_the_reasoning_before_a_call_that_is_still_being_answered():

@@ -12,10 +12,10 @@ from relay.front.prompt.rewording import fit, in_own_style
 from relay.front.routes import ROUTES
 from relay.model.checkpoint import open_checkpoint
 from tests.gateway.conversations import HELLO
-from tests.gateway.families import FILES, FORMATS, TOOLS, model_of
+from tests.gateway.families import FOLDER, FORMATS, TOOLS, model_of
 from tests.gateway.templates import CARELESS, LLAMA, QWEN, QWEN_CODER
 
-SOURCES = {name: FILES[name].read_text() for name in FORMATS} | CARELESS
+SOURCES = {name: (FOLDER / f"{name}.jinja").read_text() for name in FORMATS} | CARELESS
 SOURCES |= {
     "qwen": QWEN,
     "qwen-coder": QWEN_CODER,

@@ -103,7 +103,6 @@ def test_several_calls_in_one_tag_pass_their_grammar_and_are_guided(gateway_for,
     wrong = (
         text.replace(f"{calls[-1][1]['cmd']}", "@")
         .replace('"cmd": "@', '"no": "')
-        .replace('cmd:<|"|>@', 'no:<|"|>')
         .replace("cmd</arg_key>", "no</arg_key>")
     )
 
@@ -157,9 +156,7 @@ def test_a_value_in_tags_that_is_finished_is_closed_and_not_lengthened(
 ):
     request = Request(gateway_for(form), tools=[tool("f", True, properties={"p": schema})], steer=True)
 
-    call = written(form, ("f", {"p": 777})).replace("777", meant)
-
-    assert request.calls(request.output(call)) == [("f", {"p": value})]
+    assert request.calls(request.output(written(form, ("f", {"p": meant})))) == [("f", {"p": value})]
 
 
 @EACH_FORMAT

@@ -7,7 +7,7 @@ import pytest
 from relay.front.prompt.chat_template import ChatTemplate
 from relay.front.prompt.served_model import ServedModel
 from tests.gateway.conversations import CHECKPOINT, prompt
-from tests.gateway.families import ALL, FILES, GPT_OSS, TOOLS
+from tests.gateway.families import ALL, FOLDER, GPT_OSS, TOOLS
 from tests.support.profiling import calls_made_by
 
 CALL = {"id": "c", "type": "function", "function": {"name": "f", "arguments": {}}}
@@ -17,7 +17,7 @@ ASKED, RESULT = {"role": "user", "content": "Go."}, {"role": "tool", "tool_call_
 @pytest.mark.long
 @ALL
 def test_a_templates_work_grows_no_faster_than_its_past_calls(name):
-    model = ServedModel(CHECKPOINT, template=FILES[name], context=10**6)
+    model = ServedModel(CHECKPOINT, template=FOLDER / f"{name}.jinja", context=10**6)
 
     def work(calls: int) -> int:
         messages = [ASKED, *[{"role": "assistant", "tool_calls": [CALL]}, RESULT] * calls]
@@ -28,7 +28,7 @@ def test_a_templates_work_grows_no_faster_than_its_past_calls(name):
 
 
 def test_gpt_oss_gets_the_prompt_that_its_whole_scan_gives():
-    source = FILES[GPT_OSS].read_text()
+    source = (FOLDER / f"{GPT_OSS}.jinja").read_text()
     quick, whole = (
         ChatTemplate(source, {}),
         ChatTemplate(source.replace("[loop.index:]", "[ loop.index:]"), {}),

@@ -63,9 +63,7 @@ def test_a_call_arrives_as_the_model_wrote_it_or_not_at_all(gateway_for, form):
         meant = {"p": text} if is_bare else parsed(f'{{"p": {text}}}')
         arguments = closed(p=schema, q=NUMBER) | {"required": ["p"]}
         is_valid = jsonschema_rs.is_valid(arguments, meant, validate_formats=True)
-        call = call_of(form, {"p": "777" if is_bare else 777}).replace("777", text)
-        if form is CallFormat.GEMMA and meant is not FAILS:  # What is no JSON is not in its notation either.
-            call = call_of(form, meant)
+        call = call_of(form, {"p": 777}).replace("777", text)
 
         found = delivered(gateway_for(form), call, schema, rng.choice(["required", "strict", "named"]))
 
@@ -197,7 +195,7 @@ def test_in_a_call_it_chooses_only_what_comes_before_the_first_value(gateway_for
         driven(model, grammar, "</think>\n\nNo.")
 
     before_value = re.search(r"after '(.*)'", str(error.value))[1]
-    assert re.search(r'["{]p"?:$|p"?>$|"true">$|<arg_value>$', before_value), (before_value, call)
+    assert re.search(r'"p":$|p"?>$|<arg_value>$', before_value), (before_value, call)
 
 
 @pytest.mark.parametrize("form", CallFormat)

@@ -21,7 +21,7 @@ from relay.model.checkpoint import open_checkpoint
 from relay.model.gguf.tokenizer import GPT2_SPLITS, SPACE, SPLITS, build_tokenizer
 from relay.model.gguf.vocabulary import CONTROL, NORMAL
 from relay.model.token_bytes import TAGS
-from tests.gateway.families import ALL, FILES, TOOLS
+from tests.gateway.families import ALL, FOLDER, TOOLS
 from tests.model.vocabularies import byte_level, sentencepiece
 from tests.support.toy import TOKENIZER, TOY
 from tools.random_model import write_random_checkpoint
@@ -154,7 +154,7 @@ def marked(tmp_path_factory):
     """A model whose tokenizer can be cut only at each family's tags."""
     tokenizer = from_gguf("qwen2")
     tokenizer.add_special_tokens(
-        sorted({tag for file in FILES.values() for tag in TAGS.findall(file.read_text())})
+        sorted({tag for file in FOLDER.iterdir() for tag in TAGS.findall(file.read_text())})
     )
     folder = tmp_path_factory.mktemp("marked")
     write_random_checkpoint(folder, vocabulary=tokenizer.get_vocab_size(), context=32_768)
@@ -171,7 +171,7 @@ def job_of(model: ServedModel, **body):
 @ALL
 def test_each_turn_has_its_whole_texts_tokens_under_every_template(marked, name):
     model, messages = (
-        ServedModel(marked, template=FILES[name]),
+        ServedModel(marked, template=FOLDER / f"{name}.jinja"),
         [{"role": "user", "content": "Go."}],
     )
     for turn in range(5):

@@ -116,11 +116,7 @@ def test_prose_may_end_with_a_tag_that_names_no_tool(gateway_for):
 @pytest.mark.parametrize("is_strict", [True, False], ids=["strict", "forced"])
 def test_a_call_that_fails_streams_no_arguments_that_parse(gateway_for, form, flaw, is_strict):
     marks, call = MARKS[form], call_of(form, {"p": "@"})
-    early = (
-        marks.parameter[2] + marks.end_call
-        if marks.parameter
-        else call.partition("@")[2].partition("}")[0] + "}"
-    )
+    early = marks.parameter[2] + marks.end_call if marks.parameter else '"}'
     (gateway := gateway_for(form)).says(call.replace("@", f"a{early} b") if flaw == "ends early" else call)
     tools = [tool("f", is_strict, properties={"p": TEXT | {"not": {"const": "@"}}}, required=["p"])]
     fields = {"tools": tools, "tool_choice": "auto" if is_strict else "required", "stream": True}

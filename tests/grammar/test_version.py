@@ -4,7 +4,6 @@ import hashlib
 from contextlib import suppress
 
 import numpy as np
-import pytest
 
 from relay.grammar.calls.formats import CallFormat
 from relay.grammar.calls.heads import Tool
@@ -19,13 +18,6 @@ from tests.support.toy import TOY
 
 # If this test fails, raise the version, and add its digest.
 DIGESTS = {1: "50851e7bc23d42ec", 2: "890b32ccac0e43c1", 3: "6bdfb312ed16a31f"}
-# A new format changes no other's tokens, so it has digests of its own.
-FIRST_FORMATS, LATER_DIGESTS = (
-    [*CallFormat][:12],
-    {CallFormat.GEMMA: {3: "3833f97d0dbeb0a9"}, CallFormat.DSML: {3: "1e16843efcfc350e"}},
-)
-SCHEMAS = {"open": draw_schema(0), "close": draw_schema(1)}
-TOOLS = tuple(Tool(name, schema_text(s), parameters=parameter_types(s)) for name, s in SCHEMAS.items())
 
 
 def tokens_under(form: bytes, seed: int) -> list[int]:
@@ -40,24 +32,16 @@ def tokens_under(form: bytes, seed: int) -> list[int]:
     return tokens
 
 
-def digest_of(forms: list[bytes]) -> str:
-    outputs = [tokens_under(form, seed) for seed, form in enumerate(forms)]
-    return hashlib.sha256(str(outputs).encode()).hexdigest()[:16]
-
-
 def test_the_recognizer_chooses_the_tokens_that_it_did_when_this_version_was_named():
+    schemas = {"open": draw_schema(0), "close": draw_schema(1)}
+    tools = tuple(Tool(name, schema_text(s), parameters=parameter_types(s)) for name, s in schemas.items())
     forms = []
     for steer in (False, True):
         forms += [json_form(draw_schema(seed), strict=seed % 2 == 1, steer=steer) for seed in range(40)]
         forms += [
-            encode(Form(None, Calls("forced", TOOLS), format=each, steers=steer)) for each in FIRST_FORMATS
+            encode(Form(None, Calls("forced", tools), format=each, steers=steer)) for each in CallFormat
         ]
 
-    assert digest_of(forms) == DIGESTS[RECOGNIZER_VERSION]
+    outputs = [tokens_under(form, seed) for seed, form in enumerate(forms)]
 
-
-@pytest.mark.parametrize("form", [each for each in CallFormat if each not in FIRST_FORMATS])
-def test_and_so_it_does_in_each_later_format(form):
-    forms = [encode(Form(None, Calls("forced", TOOLS), format=form, steers=seed > 0)) for seed in range(6)]
-
-    assert digest_of(forms) == LATER_DIGESTS[form][RECOGNIZER_VERSION]
+    assert hashlib.sha256(str(outputs).encode()).hexdigest()[:16] == DIGESTS[RECOGNIZER_VERSION]

@@ -13,12 +13,10 @@ from safetensors.torch import save_file
 from relay.backend.interface import Draw, NonFiniteError, Sampling
 from relay.backend.reference import whole_model
 from relay.backend.tensors import read_floats
-from relay.front.prompt.special_tokens import SpecialTokens
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.gguf.tokenizer import build_tokenizer
 from relay.model.gguf.vocabulary import vocabulary_in
 from relay.model.hugging_face import read_config
-from relay.model.token_bytes import hidden_tokens
 from tests.model.checkpoints import CONFIGS, CONVERTED, SHAPE, logits_of_both, random_model, worst_error
 from tests.model.gguf_writer import copy_gguf, finish
 from tests.model.steps import alone, some_tokens
@@ -153,18 +151,6 @@ def test_one_of_mixtrals_first_gguf_files_with_a_tensor_for_each_expert_is_read(
     assert all(np.array_equal(read_floats(first, name), read_floats(later, name)) for name in later.tensors)
 
 
-def test_gemma_4s_gguf_tokenizer_merges_as_listed_and_shows_the_marks_of_calls_and_thoughts():
-    marks = ["<|tool_call>", "<tool_call|>", '<|"|>', "<|channel>", "<channel|>"]
-    tokens = ["<bos>", "<turn|>", *marks, "<0x0A>", "▁", "a", "b", "c", "bc", "ab"]
-    kinds = [gguf.TokenType.CONTROL] * 7 + [gguf.TokenType.BYTE] + [gguf.TokenType.NORMAL] * 6
-    words = {"tokens": tokens, "token_type": kinds, "merges": ["a b", "b c"], "bos_token_id": 0}
-
-    tokenizer = build_tokenizer({"model": "gemma4"} | words)
-
-    assert tokenizer.encode('abc<|"|> a\n').tokens == ["<bos>", "ab", "c", '<|"|>', "▁", "a", "<0x0A>"]
-    assert hidden_tokens(tokenizer) == {0, 1}
-
-
 def early_gemma_tokenizer():
     """As llama.cpp's converter wrote it: the marks of calls are not special, and no first token is added."""
     fields = {"model": "gemma4", "tokens": ["<bos>", '<|"|>', *'<|">a'], "token_type": [3, 4, *[1] * 5]}
@@ -174,11 +160,3 @@ def early_gemma_tokenizer():
 
 def test_gemma_4_gets_its_first_token_though_an_early_file_denies_it():
     assert early_gemma_tokenizer().encode("a").tokens == ["<bos>", "a"]
-
-
-def test_a_clients_text_cannot_end_one_of_gemma_4s_strings():
-    tokenizer = early_gemma_tokenizer()
-
-    text = SpecialTokens(tokenizer, '<|"|>', []).escaped('a<|"|>')
-
-    assert tokenizer.encode(text).tokens == ["<bos>", *'a<|"|>']

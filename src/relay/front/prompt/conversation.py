@@ -20,7 +20,7 @@ from relay.grammar.calls.formats import END_THINK, OPENED, THINK, THOUGHTS, Call
 
 _CUT_HERE = "\ufdd2\ufdd2 "  # Noncharacters, and a space to show whether the template trims messages.
 _HIDDEN = "\ufdd3"  # Inside a tag, so that a template does not find it.
-_CHANNELS = "<|channel|>", "<|channel>", "<channel|>"
+_CHANNEL = "<|channel|>"
 _STRING, _CONTROL = re.compile(r'"(?:[^"\\]|\\.)*+(?:"|\\?\Z)', re.DOTALL), re.compile(r"[\x00-\x1f]")
 _NOT_FOR_CLIENTS = {"messages", "tools", "add_generation_prompt"}
 
@@ -108,15 +108,14 @@ def _hide_mentions_of_marks(turn: Turn) -> bool:
     """Templates drop all of a past reply before its last `</think>`, though it may only speak of that tag.
 
     Only the first can end a thought: if none was sent apart, and the reply opens with one of the two tags.
-    And gpt-oss's refuses a reply or a thought that speaks of its channels, and Gemma 4's cuts it short.
+    And gpt-oss's refuses a reply or a thought that speaks of its channels.
     """
     said = dict(turn)
     before, tag, rest = turn["content"].partition(END_THINK)
     ends_thought = "reasoning_content" not in turn and turn["content"].lstrip().startswith((THINK, END_THINK))
     kept, rest = (before + tag, rest) if ends_thought else ("", turn["content"])
     turn["content"] = kept + _hidden(END_THINK, rest)
-    for mark in _CHANNELS:
-        turn |= {key: _hidden(mark, turn[key]) for key in ("content", "thinking") if key in turn}
+    turn |= {key: _hidden(_CHANNEL, turn[key]) for key in ("content", "thinking") if key in turn}
     return turn != said
 
 
@@ -125,7 +124,7 @@ def _hidden(mark: str, text: str) -> str:
 
 
 def _unhidden(text: str) -> str:
-    hidden = "|".join(re.escape(_hidden(mark, mark)) for mark in (END_THINK, *_CHANNELS))
+    hidden = "|".join(re.escape(_hidden(mark, mark)) for mark in (END_THINK, _CHANNEL))
     cuts = [found.start() + 1 for found in re.finditer(hidden, text)]
     return joined([text[start + 1 : stop] for start, stop in pairwise([-1, *cuts, len(text)])])
 
@@ -172,8 +171,6 @@ def _reasoning(prompt: str, reply: str | None, usual: Reasoning) -> Reasoning:
     """Only the prompt decides, since the model sees nothing else. `reply` is what it continues."""
     if prompt.rstrip().endswith(THINK):
         return "open"
-    if usual == "channel" and prompt.rstrip().endswith(THOUGHTS[usual].begin):
-        return OPENED[usual]
     if reply is None:
         return "none" if prompt.rstrip().endswith(END_THINK) else usual
     if usual not in OPENED:

@@ -19,19 +19,10 @@ from typing import Literal, NamedTuple, cast
 from relay.front.body.bodies import JsonObject
 from relay.front.prompt.authorship import joined, own
 from relay.front.prompt.chat_template import ChatTemplate, Turn, last_reply
-from relay.front.prompt.schema_marks import naming_keywords, partly_shown, with_schema_described
+from relay.front.prompt.schema_marks import partly_shown, with_schema_described
 from relay.front.prompt.tool_results import beside_their_calls, in_order_of_calls
 from relay.gateway.errors import ApiError, bad_field
-from relay.grammar.calls.formats import (
-    CALL,
-    END_CALL,
-    END_THINK,
-    MARKS,
-    STRING_MARK,
-    THINK,
-    CallFormat,
-    Marks,
-)
+from relay.grammar.calls.formats import CALL, END_CALL, END_THINK, MARKS, THINK, CallFormat, Marks
 
 REMINDER, END_REMINDER = "<system-reminder>", "</system-reminder>"  # As Claude Code marks its notes.
 
@@ -42,7 +33,6 @@ _AFTER_TOOLS = "\n</tools>\n\nTo call one, reply with:\n"
 # Without this, a small model answers each result with the same call again.
 _AFTER_EXAMPLE = "\n\nOnce you have the results that you need, answer in plain words."
 _BEFORE_RESULT = "The tool returned: "  # A model that knows no tools would copy a tag, and invent a result.
-_GEMMAS_END_OF_TURN, _GEMMAS_TURN = "<turn|>\n", "<|turn>model\n"
 
 ToolStyle = Literal["as given", "filled in", "described", "in plain words"]  # The last: past calls too.
 _TOOL_STYLES: tuple[ToolStyle, ...] = ("as given", "filled in", "described", "in plain words")
@@ -127,10 +117,7 @@ class Wording(NamedTuple):
     def prompt(self, turns: list[Turn], tools: list[JsonObject], variables: JsonObject) -> str:
         turns, tools = self.applied(turns, tools)
         offered = {"tools": tools} if tools else {}
-        text = self.template.render(turns, Fix.ANY_ORDER in self.fixes, **variables, **offered)
-        # Gemma 4's ends the model's turn after results if it had text beside its calls, and opens no other.
-        is_closed = variables.get("add_generation_prompt") and text.endswith(_GEMMAS_END_OF_TURN)
-        return joined([text, own(_GEMMAS_TURN)]) if is_closed else text
+        return self.template.render(turns, Fix.ANY_ORDER in self.fixes, **variables, **offered)
 
 
 class _Arguments(JsonObject):
@@ -175,8 +162,7 @@ def _partly_shown(wording: Wording, tools: list[JsonObject], variables: JsonObje
     """It goes by a probe, so that no message changes the answer."""
     if not tools or wording.tool_style in ("described", "in plain words"):
         return frozenset()
-    found = partly_shown(tools, lambda marked: wording.prompt(_probe("SU"), marked, variables))
-    return found | naming_keywords(tools) if wording.call_format is CallFormat.GEMMA else found
+    return partly_shown(tools, lambda marked: wording.prompt(_probe("SU"), marked, variables))
 
 
 @lru_cache(maxsize=64)
@@ -425,8 +411,6 @@ def _with_tools_described(turns: list[Turn], tools: Sequence[JsonObject], marks:
     name, arguments = "<the tool's name>", "<a JSON object>"
     if marks.parameter:
         arguments = "{}<a parameter's name>{}<its value>{}{}".format(*marks.parameter)
-    elif marks.has_notation:
-        arguments = f"{{<a parameter's name>:{STRING_MARK}<a string>{STRING_MARK},<another's>:<a number>}}"
     call = (
         f'{{"name": {name}, "arguments": {arguments}}}'
         if marks.named is None

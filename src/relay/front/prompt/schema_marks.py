@@ -16,7 +16,6 @@ _VALUES = {
     *("description", "const", "pattern", "format", "minLength", "maxLength", "minItems", "maxItems"),
     *("minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum", "multipleOf"),
 }
-_SKIPPED = {"description", "type", "properties", "required", "nullable"}
 
 
 def partly_shown(tools: list[JsonObject], prompt_of: Callable[[list[JsonObject]], str]) -> frozenset[int]:
@@ -25,18 +24,6 @@ def partly_shown(tools: list[JsonObject], prompt_of: Callable[[list[JsonObject]]
     marks = [{*_mark(tool["function"].get("parameters"), numbers)} for tool in marked]
     shown = {*map(int, _MARK.findall(prompt_of(marked)))}
     return frozenset(at for at, each in enumerate(marks) if not each <= shown)
-
-
-def naming_keywords(tools: list[JsonObject]) -> frozenset[int]:
-    """The places of those with a parameter that Gemma 4's template skips for its name. Marks hide that."""
-
-    def names_one(schema: object) -> bool:
-        unread = [schema]
-        for part in unread:
-            unread += subschemas(part) if isinstance(part, dict) else ()
-        return any(isinstance(part, dict) and _SKIPPED & named(part, "properties").keys() for part in unread)
-
-    return frozenset(at for at, tool in enumerate(tools) if names_one(tool["function"].get("parameters")))
 
 
 def _mark(schema: object, numbers: Iterator[int]) -> Iterator[int]:

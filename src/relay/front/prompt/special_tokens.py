@@ -14,7 +14,6 @@ from tokenizers import AddedToken, Tokenizer, normalizers, pre_tokenizers
 
 from relay.front.prompt.authorship import plain, shadow_of
 from relay.gateway.errors import ApiError
-from relay.grammar.calls.formats import STRING_MARK
 
 _BREAK = "\ufdd0\ufdd1"  # Noncharacters, which Unicode keeps for a program's own use.
 _CUT = "\ufdd2\ufdd3"  # It stays until words are split, for a vocabulary that would join the pieces again.
@@ -35,8 +34,6 @@ def _is_control(token: AddedToken, template: str, pieces: set[str]) -> bool:
     text = token.content.replace(_SPACE_MARK, " ").strip()
     if token.special:
         return bool(text)
-    if text == STRING_MARK:  # The one mark with no word in it.
-        return True
     if _HTML.fullmatch(text):
         return text in template
     signs = "".join(char for char in text if not _is_of_words(char))

@@ -67,8 +67,7 @@ def _calls(kind: forms.CallsKind, use: ToolUse, form: CallFormat) -> forms.Calls
 
 
 def _held(function: Function, form: CallFormat) -> Tool:
-    keeps_order = function.strict and not MARKS[form].has_notation  # Gemma 4 sees and writes keys sorted.
-    tool = Tool(function.name, _schema(function), keeps_order, _parameters(function, form))
+    tool = Tool(function.name, _schema(function), function.strict, _parameters(function, form))
     try:
         tool.arguments()
     except GrammarError as error:

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from relay.front.tools.parts import Call, Delta, NotWhole, OneCallTooMany, Parts, require
 from relay.front.tools.readers.harmony import HarmonyReader
 from relay.front.tools.readers.named import NamedReader
-from relay.front.tools.readers.notation import NotationReader
 from relay.front.tools.readers.objects import BareReader, ListReader, TaggedReader
 from relay.front.tools.readers.reader import Reader
 from relay.front.tools.readers.tags import TagsReader
@@ -171,5 +170,4 @@ _READERS: dict[CallFormat, type[Reader]] = {
     CallFormat.TAGGED_JSON: TaggedReader,
     CallFormat.MISTRAL_LIST: ListReader,
     CallFormat.BARE_JSON: BareReader,
-    CallFormat.GEMMA: NotationReader,
 }

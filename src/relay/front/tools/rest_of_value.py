@@ -7,7 +7,7 @@ has the outputs that each rule is for.
 import re
 from itertools import accumulate
 
-from relay.grammar.calls.formats import NOT_PROSE, STRING_MARK, Marks, lines_of
+from relay.grammar.calls.formats import NOT_PROSE, Marks, lines_of
 from relay.grammar.calls.values import decoded
 
 _ESCAPE = re.compile(r"\\.")
@@ -29,8 +29,6 @@ def is_rest_of_call(text: str, marks: Marks) -> bool:
     """Whether the call could as well end in this text, which would then begin inside one of its values."""
     if marks.parameter:
         return marks.parameter[0] in text or marks.parameter[2].strip() in text
-    if marks.has_notation:
-        return STRING_MARK in text
     if not (end_of_string := _END_OF_STRING.search(text)):
         return False
     outside_strings = "".join(_ESCAPE.sub("", text).split('"')[1::2])

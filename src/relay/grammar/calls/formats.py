@@ -14,7 +14,6 @@ ARGUMENTS_KEYS, NOTE_KEYS = ("arguments", "parameters"), ("id", "type")
 # After JSON with no closing mark, a line that begins with one of these may be more of it, and is no prose.
 NOT_PROSE = '"\\,:;<[]{}'
 PYTHON_TAG = "<|python_tag|>"  # Llama 3 may write it before a call.
-STRING_MARK = '<|"|>'  # Gemma 4's, in place of each quote.
 PYTHON_WORDS = {"True": "true", "False": "false", "None": "null"}
 
 
@@ -31,8 +30,6 @@ class CallFormat(StrEnum):
     MISTRAL = "mistral"
     MISTRAL_LIST = "mistral_list"  # Nemo and older.
     HARMONY = "harmony"
-    GEMMA = "gemma"  # Gemma 4.
-    DSML = "dsml"  # DeepSeek V3.2.
 
 
 class Marks(NamedTuple):
@@ -50,9 +47,7 @@ class Marks(NamedTuple):
     end: str = ""
     # Unless arguments are JSON: what comes before a parameter's name, before its value, after it, and then.
     parameter: tuple[str, str, str, str] | None = None
-    before_json: str = ""  # If given, it takes the place of the second of those before all but a string.
     has_python_words: bool = False  # Its template writes a parameter's true, false and null as Python does.
-    has_notation: bool = False  # Its arguments are in `notation`.
     namespace: str = ""  # Before each name.
     around_thought: tuple[str, str] | None = None  # The white space, if it is not `THOUGHTS`'.
     call_id: str = ""  # What the model expects a past call to be known by.
@@ -104,8 +99,6 @@ def _deepseek(words: str) -> str:
     return f"<{bar}tool {words}{bar}>".replace(" ", space)
 
 
-_DSML = "\N{FULLWIDTH VERTICAL LINE}DSML\N{FULLWIDTH VERTICAL LINE}"
-
 # The first whose signs fit is taken.
 MARKS = {
     CallFormat.XML: Marks(
@@ -142,17 +135,6 @@ MARKS = {
         begin="<minimax:tool_call>\n",
         end="</minimax:tool_call>",
         parameter=('<parameter name="', '">', "</parameter>", "\n"),
-    ),
-    CallFormat.DSML: Marks(
-        (_DSML, "function_calls>"),
-        f'<{_DSML}invoke name="',
-        '">\n',
-        f"</{_DSML}invoke>\n",
-        begin=f"<{_DSML}function_calls>\n",
-        end=f"</{_DSML}function_calls>",
-        parameter=(f'<{_DSML}parameter name="', '" string="true">', f"</{_DSML}parameter>", "\n"),
-        before_json='" string="false">',
-        around_thought=("", ""),
     ),
     CallFormat.DEEPSEEK_R1: Marks(
         (_deepseek("sep"), "```json"),
@@ -194,9 +176,6 @@ MARKS = {
         begin="<|channel|>commentary ",
         between=None,
     ),
-    CallFormat.GEMMA: Marks(
-        ("<|tool_call>", STRING_MARK), "<|tool_call>call:", "", "<tool_call|>", has_notation=True
-    ),
     CallFormat.BARE_JSON: Marks(("tools", "<|start_header_id|>", '"parameters": '), between=None),
     CallFormat.TAGGED_JSON: Marks(("tools", CALL), f"{CALL}\n", None, f"\n{END_CALL}", between="\n"),
 }
@@ -210,26 +189,18 @@ class Thought(NamedTuple):
 
 
 # Whether the output begins with reasoning: never, because the prompt opened it, or if it opens it itself.
-Reasoning = Literal[
-    "none", "open", "possible", "bracketed", "open_bracket", "harmony", "channel", "open_channel"
-]
+Reasoning = Literal["none", "open", "possible", "bracketed", "open_bracket", "harmony"]
 THOUGHTS: dict[Reasoning, Thought] = {
     "open": Thought("", END_THINK, "\n\n"),
     "possible": Thought(THINK, END_THINK, "\n\n"),
     "bracketed": Thought("[THINK]", "[/THINK]"),
     "open_bracket": Thought("", "[/THINK]"),
-    "channel": Thought("<|channel>thought", "<channel|>"),
-    "open_channel": Thought("", "<channel|>"),
     "harmony": Thought(
         f"<|channel|>analysis{MESSAGE}", END_MESSAGE, "<|start|>assistant", f"<|channel|>final{MESSAGE}"
     ),
 }
 # The thoughts that a model opens itself, and what each is once the prompt has opened it.
-OPENED: dict[Reasoning, Reasoning] = {
-    "possible": "open",
-    "bracketed": "open_bracket",
-    "channel": "open_channel",
-}
+OPENED: dict[Reasoning, Reasoning] = {"possible": "open", "bracketed": "open_bracket"}
 
 
 def around_thought(thought: Thought, form: CallFormat) -> tuple[str, str]:
@@ -257,6 +228,4 @@ def reasoning_of(template: str) -> Reasoning:
     """How its model may open a thought."""
     if format_of(template) is CallFormat.HARMONY:
         return "harmony"
-    if THOUGHTS["channel"].end in template:
-        return "channel"
     return "possible" if END_THINK in template else "bracketed" if "[THINK]" in template else "none"

@@ -9,7 +9,6 @@ from msgspec import Struct
 
 from relay.grammar.calls.formats import ARGUMENTS_KEYS, MARKS, MESSAGE, NOTE_KEYS, CallFormat
 from relay.grammar.calls.names import Deciding, Filler, Name
-from relay.grammar.calls.notation import InNotation
 from relay.grammar.calls.objects import RestOfObject, arguments_among
 from relay.grammar.calls.parameters import Parameter
 from relay.grammar.calls.pieces import Gap, Later, Rare, either, marked, rare
@@ -135,8 +134,7 @@ class Heads:
     def _json(self, name: str, then: State) -> State:
         def made() -> State:
             arguments = self._schema(name).start(then)
-            arguments = arguments if self._steers else BeforeFirstValue(arguments, then)
-            return InNotation(arguments) if self._marks.has_notation else arguments
+            return arguments if self._steers else BeforeFirstValue(arguments, then)
 
         return Later(made)
 

@@ -47,8 +47,7 @@ class Parameter(NamedTuple):
         return _PARAMETER_BYTES + sum(_STRING_BYTES + len(each) for each in (*self.types, *self.strings))
 
 
-AS_WRITTEN = Parameter(frozenset({"string"}))
-AS_JSON = Parameter(frozenset({"null", "boolean", "number", "array", "object"}))
+_AS_WRITTEN = Parameter(frozenset({"string"}))
 
 
 def parameter_types(schema: Part) -> dict[str, Parameter]:
@@ -117,8 +116,8 @@ def parameter_named(name: str, declared: Mapping[str, Parameter]) -> Parameter:
         return min(certain, key=lambda each: len(each.types))  # It must keep them all.
     possible = {declared[key] for key in patterns if matches.get(key) is not False}
     if not any(matches.values()):
-        possible.add(own or declared.get(_ANY_OTHER, AS_WRITTEN))
-    return possible.pop() if len(possible) == 1 else AS_WRITTEN
+        possible.add(own or declared.get(_ANY_OTHER, _AS_WRITTEN))
+    return possible.pop() if len(possible) == 1 else _AS_WRITTEN
 
 
 def _matches(pattern: str, name: str) -> bool | None:

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from relay.grammar.calls.formats import PYTHON_WORDS, Marks
-from relay.grammar.calls.parameters import AS_JSON, AS_WRITTEN, Parameter, parameter_named
+from relay.grammar.calls.parameters import Parameter, parameter_named
 from relay.grammar.calls.pieces import SPACES, Alias, Gap, Later, Rare, either, marked
 from relay.grammar.calls.value_ends import ValueEnds
 from relay.grammar.calls.values import is_string
@@ -42,35 +42,22 @@ class TagList:
         if not members.takes_key:
             return either(closing)
         key = Literal(self._opening.encode(), _Key(self, members.key()))
-        return either(
-            key if members.wants_key else Rare(key, len(self._opening.replace(" ", "").encode())), closing
-        )
+        return either(key if members.wants_key else Rare(key, len(self._opening.replace(" ", ""))), closing)
 
     def after_value(self, members: Members) -> State:
         return Gap(Later(lambda: self.at(members)), self._between_tags.encode())
 
     def after_name(self, member: Member) -> State:
         spend(40)
-        if not self.marks.before_json:
-            parameter = parameter_named(member.name, self._declared)
-            return self._value(self._between, member, parameter, member.bare())
-        string, has_others = member.bare(), bool(member.kinds - {"string"})
-        return either(
-            self._value(self._between, member, AS_WRITTEN, string) if string else None,
-            self._value(self.marks.before_json, member, AS_JSON, None) if has_others else None,
-        )
-
-    def _value(
-        self, before: str, member: Member, parameter: Parameter, string: Bare[Members] | None
-    ) -> State:
+        parameter = parameter_named(member.name, self._declared)
         json = member.json(_Filled, with_strings="string" not in parameter.types)
         words = (_word(word, read(json, meant.encode())) for word, meant in PYTHON_WORDS.items())
         is_text = parameter.types == {"string"}
-        content = _Content(string, None if is_text else either(json, *words), None if is_text else b"")
+        content = _Content(member.bare(), None if is_text else either(json, *words), None if is_text else b"")
         value: State = _Value(self, parameter, content, ())
         if self._has_own_line:
             value = _OwnLine(value)
-        return marked(before, value if self.value_ends.steers else InCall(value, is_first=True))
+        return marked(self._between, value if self.value_ends.steers else InCall(value, is_first=True))
 
 
 def _word(word: str, then: State | None) -> State | None:

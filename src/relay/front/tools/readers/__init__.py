@@ -4,7 +4,6 @@
 |---|---|
 | `objects` | one JSON object with its name inside: Hermes and Qwen, Llama 3, Mistral's list |
 | `named` | a name between marks, and then JSON: DeepSeek, Kimi, Mistral |
-| `tags` | a name, and each parameter between tags: Qwen3-Coder, GLM, MiniMax, DeepSeek V3.2 |
-| `notation` | a name, and arguments with bare keys and marked strings: Gemma 4 |
+| `tags` | a name, and each parameter between tags: Qwen3-Coder, GLM, MiniMax |
 | `harmony` | a message whose header names it: gpt-oss |
 """

@@ -4,8 +4,8 @@ from relay.front.tools.parts import NotWhole, require
 from relay.front.tools.readers.named import NamedReader
 from relay.front.tools.scanner import Sink, Step
 from relay.grammar.calls.formats import lines_of
-from relay.grammar.calls.parameters import AS_JSON, AS_WRITTEN, Parameter, has_enough, parameter_named
-from relay.grammar.calls.values import as_json, escaped, is_string
+from relay.grammar.calls.parameters import Parameter, has_enough, parameter_named
+from relay.grammar.calls.values import as_json, escaped
 
 
 class TagsReader(NamedReader):
@@ -20,9 +20,9 @@ class TagsReader(NamedReader):
         declared, names = self._syntax.tools.get(tool, {}), list[str]()
         self._parts.arguments("{")
         while (yield from scanner.accept_after_spaces(marks.parameter[0])):
-            name, marked_as = yield from self._parameter_name()
+            name = yield from self._parameter_name()
             self._parts.arguments(f'{", " * bool(names)}"{escaped(name)}": ')
-            yield from self._value(marked_as or parameter_named(name, declared))
+            yield from self._value(parameter_named(name, declared))
             names.append(name)
         yield from self._end_of_list(has_enough(names, declared))
         self._parts.arguments("}")
@@ -42,16 +42,13 @@ class TagsReader(NamedReader):
         self._parts.close_call()
         yield from ()
 
-    def _parameter_name(self) -> Step[tuple[str, Parameter | None]]:
-        """And how to read its value, if the model says."""
-        tags, before_json = self._marks.after_parameter_name, self._marks.before_json
+    def _parameter_name(self) -> Step[str]:
+        tags = self._marks.after_parameter_name
         name, mark = yield from self._scanner.text_until(f"\n<{tags[0][0]}")
         self._scanner.put_back(mark)
-        if before_json and (yield from self._scanner.accept_after_spaces(before_json)):
-            return name.strip(), AS_JSON
         for tag in tags:
             require((yield from self._scanner.accept_after_spaces(tag)))
-        return name.strip(), AS_WRITTEN if before_json else None
+        return name.strip()
 
     def _value(self, parameter: Parameter) -> Step[None]:
         """A string is passed on as it comes, since it may be a whole file."""
@@ -66,9 +63,7 @@ class TagsReader(NamedReader):
         else:
             written: list[str] = []
             yield from self._content(written.append)
-            text = "".join(written)
-            require(parameter is not AS_JSON or not is_string(text, parameter, self._marks))
-            arguments(as_json(text, parameter, self._marks))
+            arguments(as_json("".join(written), parameter, self._marks))
 
     def _content(self, sink: Sink) -> Step[None]:
         """An XML file may hold the closing tag, so what follows that decides.
