@@ -1,10 +1,12 @@
 """The model families' real chat templates, and what their output is parsed into."""
 
+import shutil
 from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
 import pytest
+from tokenizers import Tokenizer
 
 from relay.front.prompt.served_model import ServedModel
 from relay.front.reply.blocks import Blocks
@@ -12,7 +14,10 @@ from relay.front.tools.parser import OutputParser
 from relay.front.tools.parts import joined
 from relay.front.tools.syntax import Syntax
 from relay.grammar.calls.formats import CallFormat
+from relay.model.checkpoint import TOY, open_checkpoint
+from relay.model.token_bytes import TAGS
 from tests.gateway.conversations import CHECKPOINT
+from tools.random_model import write_random_checkpoint
 
 SCHEMA = {
     "properties": {
@@ -62,3 +67,15 @@ def blocks_of(syntax: Syntax, text: str, cuts=()) -> list[tuple[str, str]]:
     blocks.extend(deltas(syntax, text, cuts))
     assert all(block.is_finished for block in blocks.of("call"))
     return [(block.name or block.kind, block.content) for block in blocks.all]
+
+
+@pytest.fixture(scope="module")
+def tagged(tmp_path_factory):
+    """A random model with the toy's tokens, and each family's tags as special ones."""
+    tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
+    tags = {tag for file in FOLDER.iterdir() for tag in TAGS.findall(file.read_text())}
+    tokenizer.add_special_tokens(sorted(tags | {"<|constrain|>"}))
+    folder = write_random_checkpoint(tmp_path_factory.mktemp("tagged"), vocabulary=tokenizer.get_vocab_size())
+    tokenizer.save(str(folder / "tokenizer.json"))
+    yield open_checkpoint(folder)
+    shutil.rmtree(folder)

@@ -2,13 +2,11 @@
 
 import json
 import re
-import shutil
 
 import jsonschema_rs
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
-from tokenizers import Tokenizer
 
 from experiments.chat_templates import check
 from relay.backend.reference import decode, whole_model
@@ -17,8 +15,6 @@ from relay.front.reply.blocks import Blocks
 from relay.front.reply.choice import make_choices
 from relay.gateway.interface import Progress
 from relay.grammar.calls.formats import CallFormat
-from relay.model.checkpoint import TOY, open_checkpoint
-from relay.model.token_bytes import TAGS
 from tests.gateway.conversations import (
     HELLO,
     PARAMETERS,
@@ -38,7 +34,7 @@ from tests.gateway.families import (
     blocks_of,
     model_of,
 )
-from tools.random_model import write_random_checkpoint
+from tests.gateway.families import tagged as tagged
 
 THOUGHTS = {  # As they follow the prompt.
     "GLM-4.6": "\n<think>Hm.</think>\n",
@@ -122,18 +118,6 @@ def test_a_grammar_allows_what_the_template_writes_and_no_wrong_value(name, choi
     assert not allows(model, request.prompts[0].job.sampling.grammar, text.replace("read", "burn"))
 
 
-@pytest.fixture(scope="module")
-def tagged(tmp_path_factory):
-    """A random model with the toy's tokens, and each family's tags as special ones."""
-    tokenizer = Tokenizer.from_file(str(TOY / "tokenizer.json"))
-    tags = {tag for file in FOLDER.iterdir() for tag in TAGS.findall(file.read_text())}
-    tokenizer.add_special_tokens(sorted(tags | {"<|constrain|>"}))
-    folder = write_random_checkpoint(tmp_path_factory.mktemp("tagged"), vocabulary=tokenizer.get_vocab_size())
-    tokenizer.save(str(folder / "tokenizer.json"))
-    yield open_checkpoint(folder)
-    shutil.rmtree(folder)
-
-
 @ALL
 def test_a_forced_call_is_valid_and_may_be_framed_by_the_models_special_tokens(tagged, name):
     model, named = (
@@ -158,9 +142,8 @@ def test_a_forced_call_is_valid_and_may_be_framed_by_the_models_special_tokens(t
         "",
     )
     jsonschema_rs.validate(PARAMETERS, json.loads(call.content))
-    framed = model.encode(model.decode(piece.tokens[:-1]))  # A random model may spell a tag out.
-    assert any(TAGS.fullmatch(model.decode([token])) for token in framed if str(token) not in closing)
-    assert model.engines.start(choice.job.sampling.grammar).after(framed).allows(piece.tokens[-1])
+    tags = [model.tags[token] for token in piece.tokens if token in model.tags]
+    assert set(tags) - {"</think>", "[/THINK]", "<|end|>"}
 
 
 THOUGHT = "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant"

@@ -57,7 +57,7 @@ def test_the_model_is_then_opened_afresh(tmp_path, monkeypatch) -> None:
     coordinators = Mock(front=front, preparing=Counter())
     coordinators.follow = lambda node_config, specs: front.table.follow(node_config.pools, specs, clock[0])
     coordinators.is_outdated = lambda spec: front.is_outdated(spec, clock[0])
-    facts = ModelFacts(["main"], "weights=w", "", 64, frozenset(), [], [], None, {}, {})
+    facts = ModelFacts(["main"], "weights=w", "", 64, frozenset(), [], [], None, {}, {}, {})
     preprocessor = Mock(loaded=AsyncMock(return_value=facts))
 
     async def run() -> None:

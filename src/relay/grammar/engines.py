@@ -9,6 +9,7 @@ from relay.grammar import forms
 from relay.grammar.interface import GrammarState
 from relay.grammar.lark.grammars import REPLAY_TOKENS, grammars_of, next_run
 from relay.grammar.lark.states import LarkState
+from relay.grammar.quotes import Tags
 from relay.grammar.spec import Grammar
 from relay.grammar.states import GrammarError
 from relay.grammar.tokens import Tokens
@@ -23,7 +24,7 @@ class Engines:
     def __init__(self, checkpoint: Checkpoint) -> None:
         """Reading a large vocabulary takes seconds."""
         self._checkpoint, table = checkpoint, token_table_of(checkpoint)
-        self._tokens = Tokens(table.texts, table.hidden, checkpoint.config.end_of_text)
+        self._tokens = Tokens(table.texts, table.hidden, checkpoint.config.end_of_text, Tags(table.tags))
         self._forms: WeakValueDictionary[tuple[str, bytes], Form] = WeakValueDictionary()
 
     def start(

@@ -14,7 +14,7 @@ from msgspec import Struct
 from relay.grammar.calls.formats import MESSAGE, THOUGHTS, CallFormat, Reasoning, around_thought
 from relay.grammar.calls.heads import Heads, Tool
 from relay.grammar.calls.pieces import NOTHING, Decided, Gap, Rare, either, marked, rare
-from relay.grammar.calls.prose import Thought
+from relay.grammar.calls.prose import whole_thought
 from relay.grammar.calls.replies import CallsForAnswer, ForcedCalls, OptionalCalls
 from relay.grammar.guards import InAnswer
 from relay.grammar.schema import Schema
@@ -78,14 +78,14 @@ def start(encoded: bytes) -> State:
     if not (marks := THOUGHTS.get(form.reasoning)):
         return reply
     before, after = around_thought(marks, form.format)
-    thought = Thought(marks.end.encode(), marked(after, reply), calls)
+    thought = whole_thought(marks, marked(after, reply), calls)
     if not marks.begin:
         return thought
     # No model is driven into a thought, or one that began with a space would have to think.
     if form.answer or (form.calls and form.calls.kind == "forced"):
-        return either(rare(marks.begin, thought), reply)
+        return either(Rare(Gap(thought), len(marks.begin)), reply)
     # The answer is llguidance's, which could follow no thought that opened in another way.
-    return either(Rare(literal((before + marks.begin).encode(), thought), len(marks.begin)), reply)
+    return either(Rare(literal(before.encode(), thought), len(marks.begin)), reply)
 
 
 def _answer(answer: Answer, steers: bool) -> State:
@@ -112,5 +112,5 @@ def _free_reply(form: Form, calls: Calls) -> State:
     reply = OptionalCalls(form.format, Heads(form.format, calls.tools, steers=form.steers))
     if not (marks := THOUGHTS.get(form.reasoning)):
         return reply.start()
-    thought = Thought(marks.end.encode(), reply.start(), None)
-    return reply.start(Gap(literal(marks.begin.encode(), Decided(thought)))) if marks.begin else thought
+    thought = whole_thought(marks, reply.start(), once_open=Decided)
+    return reply.start(Gap(thought)) if marks.begin else thought

@@ -5,7 +5,11 @@ any of it by itself. The *canonical* one is a small part of that, and a model is
 *settled* if canonical text can go on from it. One that is not may be a dead end, so its tokens are tentative.
 """
 
-RECOGNIZER_VERSION = 3  # Part of the fingerprint. Raise it with any change that can give other tokens.
+from collections.abc import Sequence
+
+from relay.grammar.quotes import is_quote
+
+RECOGNIZER_VERSION = 4  # Part of the fingerprint. Raise it with any change that can give other tokens.
 MAX_AHEAD_BYTES = 96
 EVERY_BYTE = bytes(range(256))
 
@@ -96,7 +100,7 @@ DEAD_END: State = _DeadEnd()
 
 
 class Literal(State):
-    """Just this text, which is not empty."""
+    """Just this text, which is not empty. A tag in it must be the model's own token, if it has one."""
 
     __slots__ = ("_text", "_then")
 
@@ -105,7 +109,8 @@ class Literal(State):
         self._text, self._then = text, then
 
     def step(self, byte: int, canonical: bool) -> State | None:
-        return literal(self._text[1:], self._then) if byte == self._text[0] else None
+        is_next = byte == self._text[0] and not is_quote(byte, self._text)
+        return literal(self._text[1:], self._then) if is_next else None
 
     def ahead(self) -> bytes:
         return self._text
@@ -118,7 +123,7 @@ def literal(text: bytes, then: State) -> State:
     return Literal(text, then) if text else then
 
 
-def read(state: State, text: bytes, canonical: bool = False) -> State | None:
+def read(state: State, text: Sequence[int], canonical: bool = False) -> State | None:
     """The state after the text. Canonical text passes only through settled states."""
     for byte in text:
         after = state.step(byte, canonical)

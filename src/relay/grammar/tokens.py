@@ -13,14 +13,15 @@ import heapq
 import re
 from bisect import bisect_left
 from collections.abc import Collection, Iterable, Iterator, Sequence
-from functools import lru_cache
-from itertools import islice
+from functools import lru_cache, partial
+from itertools import filterfalse, islice
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from relay.grammar.lookahead import END_OF_TURN
+from relay.grammar.quotes import NO_TAGS, Tags
 from relay.grammar.states import DEAD_END, DeadEnd, State, canonical_ahead, literal, read
 from relay.grammar.work import UNITS_PER_TOKEN, bounded
 
@@ -54,8 +55,10 @@ class Tokens:
     Each method may raise TooCostly.
     """
 
-    def __init__(self, texts: Sequence[bytes], hidden: Collection[int], ends: Sequence[int]) -> None:
-        self.ends = tuple(ends)
+    def __init__(
+        self, texts: Sequence[bytes], hidden: Collection[int], ends: Sequence[int], tags: Tags = NO_TAGS
+    ) -> None:
+        self.ends, self._tags = tuple(ends), tags
         self._texts = list(texts)
         for token in (*hidden, *ends):
             if token < len(texts):
@@ -107,8 +110,13 @@ class Tokens:
         places = (next(self._beginnings_of(text), None) for text in texts)
         return [int(self._order[place]) for place in dict.fromkeys(places) if place is not None]
 
-    def _text(self, token: int) -> bytes:
-        return self._texts[token] if token < len(self._texts) else b""
+    def _text(self, token: int) -> Sequence[int]:
+        return self._tags.bytes_of(token, self._texts[token]) if token < len(self._texts) else b""
+
+    def _quotes_a_tag(self, state: State, place: int) -> bool:
+        """Whether a token whose text is canonical begins to spell out a tag that is due."""
+        text = self._text(int(self._order[place]))
+        return not isinstance(text, bytes) and not ((after := read(state, text)) and after.is_settled)
 
     def _finish(self, state: State, token: int) -> _Finish | None:
         """The last value that the token finishes, or `DEAD_END` if it is refused and may not be replaced."""
@@ -116,7 +124,7 @@ class Tokens:
         for at, byte in enumerate(text):
             rest, after = state.finished(byte), state.step(byte, False)
             if rest is not None and (rest is not DEAD_END or after is None):
-                last = _Finish(text[:at], rest)
+                last = _Finish(bytes(text[:at]), rest)
             if after is None:
                 break
             state = after
@@ -139,10 +147,10 @@ class Tokens:
         return max(candidates, key=scores.__getitem__)
 
     def _search(self, state: State, scores: Scores) -> int | None:
-        forced, chooser = canonical_ahead(state)
+        (forced, chooser), is_quote = canonical_ahead(state), partial(self._quotes_a_tag, state)
         # A model that was refused has no view on how forced text is split, and short pieces mislead it.
         unbarred = (place for place in self._beginnings_of(forced) if scores[self._order[place]] > -np.inf)
-        longest = [_Span(place, place + 1) for place in islice(unbarred, 1)]
+        longest = [_Span(place, place + 1) for place in islice(filterfalse(is_quote, unbarred), 1)]
         if longest and not _ENDS_INSIDE_A_WORD.match(forced[-1:]):
             return longest[0].start  # Just what was drafted.
         spans = [*self._branches(forced, chooser)]
@@ -151,10 +159,14 @@ class Tokens:
             if (place := best.peek()) is None:
                 return None
             text = self._sorted[place]
-            if (wrong := _refused_beginning(chooser, text[len(forced) :])) is None:
+            if (wrong := _refused_beginning(chooser, text[len(forced) :])) is not None:
+                best.discard(self._beginning_with(forced + wrong))
+            elif is_quote(place):
+                best.discard(_Span(place, place + 1))
+            else:
                 return place
-            best.discard(self._beginning_with(forced + wrong))
-        shortest = [_Span(at, at + 1) for at, _ in spans if len(self._sorted[at]) == len(forced) + 1]
+        firsts = (at for at, _ in spans if len(self._sorted[at]) == len(forced) + 1)
+        shortest = [_Span(at, at + 1) for at in filterfalse(is_quote, firsts)]
         return _Best(self._order, scores, [*longest, *shortest]).peek()
 
     def _branches(self, text: bytes, state: State) -> Iterator[_Span]:

@@ -5,6 +5,7 @@ is an added word such as `café`, which a byte-level decoder takes for bytes tha
 """
 
 import re
+from collections.abc import Collection
 
 from tokenizers import Tokenizer
 
@@ -20,7 +21,7 @@ _ALPHABET = frozenset(map(chr, (*_PRINTABLE, *_TO_LATIN_1)))
 _FALLBACK_BYTE = re.compile(r"<0x([0-9A-Fa-f]{2})>")
 _SPACE_MARK = "\N{LOWER ONE EIGHTH BLOCK}"
 _CHECKED_AT_ONCE = 4096  # Tokens. A call holds the interpreter's lock.
-# Those that frame tool calls and reasoning. Parsers and grammars take them for text, special or not.
+# Those that frame tool calls and reasoning. Each has its text, whether it is special or not.
 TAGS = re.compile(
     r"(</?(?:think|(?:minimax:)?tool_call|arg_key|arg_value)>|\[(?:/?THINK|TOOL_CALLS|CALL_ID|ARGS)\]"
     r"|<\|(?:start|channel|constrain|message|end|tool_calls?_\w+)\|>|<\uff5ctool\u2581[^<>]+>)"
@@ -31,6 +32,13 @@ def hidden_tokens(tokenizer: Tokenizer) -> set[int]:
     """The special tokens that are no part of a text."""
     added = tokenizer.get_added_tokens_decoder()
     return {token for token, entry in added.items() if entry.special and not TAGS.fullmatch(entry.content)}
+
+
+def tag_tokens(tokenizer: Tokenizer, vocabulary: int, ends: Collection[int]) -> dict[int, str]:
+    """The tags that a model can write as one token of their own, and go on."""
+    added = {token: entry.content for token, entry in tokenizer.get_added_tokens_decoder().items()}
+    tags = {token: text for token, text in sorted(added.items()) if TAGS.fullmatch(text)}
+    return {token: text for token, text in tags.items() if token < vocabulary and token not in ends}
 
 
 def token_bytes_of(tokenizer: Tokenizer, vocabulary: int) -> list[bytes]:

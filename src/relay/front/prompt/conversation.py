@@ -169,12 +169,12 @@ def _cut(text: str) -> str:
 
 def _reasoning(prompt: str, reply: str | None, usual: Reasoning) -> Reasoning:
     """Only the prompt decides, since the model sees nothing else. `reply` is what it continues."""
-    if prompt.rstrip().endswith(THINK):
+    if prompt.rstrip().endswith(THINK) and not (reply or "").rstrip().endswith(THINK):
         return "open"
     if reply is None:
         return "none" if prompt.rstrip().endswith(END_THINK) else usual
     if usual not in OPENED:
-        return "none"
+        return "continued" if reply.strip() == THINK else "none"
     if reply.lstrip().startswith(THOUGHTS[usual].begin) and THOUGHTS[usual].end not in reply:
         return OPENED[usual]
     return "none" if reply.strip() else usual

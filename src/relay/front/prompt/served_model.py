@@ -37,6 +37,7 @@ class ModelFacts:
     template_source: str | None
     special_tokens: dict[str, str]
     sampling_defaults: dict[str, Any]
+    tags: dict[int, str]  # See `relay.grammar.quotes`.
 
     @property
     def name(self) -> str:
@@ -61,7 +62,7 @@ class ServedModel(ModelFacts):
         self._most_tokens = max(2 * self.context, MIN_TOKENIZED_LIMIT)
         self.end_tokens = frozenset(checkpoint.config.end_of_text)
         self.checkpoint, self._tokenizer = checkpoint, checkpoint.tokenizer()
-        self.token_bytes = token_table_of(checkpoint).texts
+        self.token_bytes, _, self.tags = token_table_of(checkpoint)
         sources = templates_in(template) if template else checkpoint.chat_templates
         templates = {name: ChatTemplate(each, checkpoint.special_tokens) for name, each in sources.items()}
         self.chat_template = templates.get(DEFAULT)

@@ -78,7 +78,8 @@ class Choice:
         self._end_tokens = model.end_tokens
         self._is_cut = False  # One of the request's own stops left a part of a call, or of a number.
         self._syntax = request.syntax or Syntax()
-        self._parser = OutputParser(request.syntax) if request.syntax else None
+        self._parser = OutputParser(request.syntax, model.tags.values()) if request.syntax else None
+        self._tags = model.tags
         self.text_tokens = TextTokens() if request.options.scores_text else None
         is_reported_on = self.text_tokens or self.job.trace or self.job.sampling.logprobs is not None
         self._has_only_text = not (self._parser or is_reported_on or self.output.has_stop_strings)
@@ -211,8 +212,12 @@ class Choice:
         for token, logprobs in zip_longest(progress.tokens, progress.logprobs):
             if self.has_ended:
                 break
-            offsets.append(len(self._echo) + self.output.decoded_chars)
-            deltas += self._parse_token(token, logprobs, self.output.take_one(token))
+            before, text = self.output.decoded_chars, self.output.take_one(token)
+            offsets.append(len(self._echo) + before)
+            if self._parser and (tag := self._tags.get(token)):
+                # A broken character may come out before it, and a stop token has no text.
+                self._parser.note_tag(max(before, self.output.decoded_chars - len(tag)))
+            deltas += self._parse_token(token, logprobs, text)
         if progress.is_out_of_room and not self.has_ended:
             deltas += self._parse_token(0, None, self.output.cut_short())
         taken = len(offsets)

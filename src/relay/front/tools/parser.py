@@ -1,11 +1,11 @@
 """Splits a model's output into reasoning, text and tool calls, as it streams.
 
-What must always hold: the parts are a function of the text and of how it ended, however it is cut. What
-looks like the start of a call but never names a tool is passed on as text, so that nothing is lost. A call
-that is not whole ends the output.
+What must always hold: the parts are a function of the text, of where tags' own tokens lie in it, and of how
+it ended, however it is cut. What looks like the start of a call but never names a tool is passed on as text,
+so that nothing is lost. A call that is not whole ends the output.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from contextlib import suppress
 
 from msgspec.structs import replace
@@ -22,13 +22,18 @@ from relay.grammar.calls.formats import HEADER_MARKS, MARKS, THOUGHTS, CallForma
 
 
 class OutputParser:
-    def __init__(self, syntax: Syntax) -> None:
+    def __init__(self, syntax: Syntax, tags: Collection[str] = ()) -> None:
+        """`tags` are those that have a token."""
         self.is_done = False  # It wants no more text.
         self.parts = Parts(syntax)
         self._syntax = syntax
-        self._scanner = Scanner()
+        self._scanner = Scanner(tags)
         self._parse = self._output()
         next(self._parse)
+
+    def note_tag(self, start: int) -> None:
+        """The token of a tag begins at this character of the whole text, which has yet to be fed."""
+        self._scanner.tag_starts.add(start)
 
     def feed(self, text: str, *, is_last: bool = False, is_end_of_turn: bool = False) -> list[Delta]:
         """The last text is the `end_of_turn` if the model ended it, and no stop or limit of the request's."""
@@ -68,23 +73,26 @@ class OutputParser:
 
     def _reasoning(self) -> Step[None]:
         scanner, thought = self._scanner, THOUGHTS.get(self._syntax.reasoning)
-        if thought and (not thought.begin or (yield from scanner.accept_after_spaces(thought.begin))):
-            yield from self._thought(thought.end)
+        if not thought:
+            return
+        if not (begin := thought.begin) or (yield from scanner.accept_after_spaces(begin, or_quoted=[begin])):
+            yield from self._thought(thought.end, thought.is_spelled or scanner.is_quote(begin))
             if (forced := self._syntax.after_thought) is not None:
                 yield from scanner.accept(*filter(None, [forced]))
             elif (spaces := (yield from scanner.spaces())) != " ":
                 scanner.put_back(spaces.rpartition("\n")[2])  # The first line's indentation.
 
-    def _thought(self, end: str) -> Step[None]:
+    def _thought(self, end: str, is_spelled: bool = False) -> Step[None]:
         """A call inside it is only considered, unless the model ends its turn with that."""
         scanner, form, sink = self._scanner, self._syntax.calls, Trimmed(self.parts.reasoning)
         openings = HEADER_MARKS if form is CallFormat.HARMONY else MARKS[form].opening if form else ()
         self.parts.is_reasoning = True
         yield from scanner.spaces()
-        if (mark := (yield from scanner.until([end, *openings], sink))) in openings:
+        or_quoted = [end] * is_spelled + [*openings[:1]] * bool(form and MARKS[form].quoted_whole)
+        if (mark := (yield from scanner.until([end, *openings], sink, or_quoted))) in openings:
             scanner.put_back(mark or "")
-            rest = _CallsInThought(self._syntax, sink)
-            if (yield from scanner.until([end], rest.take)) or not self.parts.is_end_of_turn:
+            rest = _CallsInThought(self._syntax, scanner.from_here(), sink)
+            if (yield from scanner.until([end], rest.take, or_quoted)) or not self.parts.is_end_of_turn:
                 rest.release()
             else:
                 self._make(rest.last_calls())
@@ -111,9 +119,9 @@ class OutputParser:
 class _CallsInThought(Parts):
     """Reads the rest of a thought as if it were a reply. It holds back the calls since the last prose."""
 
-    def __init__(self, syntax: Syntax, sink: Sink) -> None:
+    def __init__(self, syntax: Syntax, scanner: Scanner, sink: Sink) -> None:
         super().__init__(syntax := replace(syntax, one_call=False))
-        self._sink, self._scanner = sink, Scanner()
+        self._sink, self._scanner = sink, scanner
         self._chars: list[str] = []  # Those that are held back.
         self._considered = 0  # How many calls have prose after them.
         self._is_faulty = False

@@ -47,6 +47,7 @@ class Parts:
     def __init__(self, syntax: Syntax) -> None:
         self.is_reasoning = False
         self.is_end_of_turn = False  # The text has ended, and the model ended it.
+        self.is_closed_by_token = False  # The last call is, and no such token has come since.
         self.calls = 0  # How many have begun.
         self.finished: list[Call] = []
         self._syntax = syntax
@@ -104,7 +105,7 @@ class Parts:
             self._add(Delta("arguments", text, self.calls - 1))
 
     def close_call(self) -> None:
-        self._after_call, self._is_parted = [], True
+        self._after_call, self._is_parted, self.is_closed_by_token = [], True, False
 
     def slip(self) -> None:
         """The call that was read last, or the way to the next, is a slip."""
@@ -112,6 +113,7 @@ class Parts:
 
     def end(self) -> None:
         """The reader has reached the end of the text."""
+        self.is_closed_by_token &= self.is_end_of_turn  # A limit may have cut off another such token.
         self._end_closed_call()
         if not self._has_slipped:
             return
@@ -128,7 +130,9 @@ class Parts:
             return
         assert self._syntax.calls
         text, self._after_call = "".join(self._after_call), None
-        require(not is_rest_of_call(text, MARKS[self._syntax.calls]))
+        marks = MARKS[self._syntax.calls]
+        quotes_another = self.is_closed_by_token and marks.opening[0] in text
+        require(quotes_another or not is_rest_of_call(text, marks))
         call = Call(self._open_call[0], "".join(self._open_call[1:]))
         (self._held_calls if self._has_slipped else self.finished).append(call)
         self._add(Delta("end", "", self.calls - 1))

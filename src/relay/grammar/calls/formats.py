@@ -58,6 +58,15 @@ class Marks(NamedTuple):
         return lines_of(self.begin.removesuffix("["), self.call)
 
     @property
+    def quoted_whole(self) -> tuple[str, str] | None:
+        """The tags around calls, if a call may also begin at a later mark, which is no tag.
+
+        Between quotes of these two, that mark is quoted too.
+        """
+        is_wrapped = self.parameter and len(self.opening) > 1
+        return (self.opening[0], lines_of(self.end_call, self.end)[-1]) if is_wrapped else None
+
+    @property
     def is_numbered(self) -> bool:
         return "#" in (self.named or "")
 
@@ -186,21 +195,23 @@ class Thought(NamedTuple):
     end: str
     then: str = ""
     answer: str = ""  # What opens a reply that is no call, whether or not there was a thought.
+    is_spelled: bool = False  # Ordinary tokens opened it, so they may end it too.
 
 
 # Whether the output begins with reasoning: never, because the prompt opened it, or if it opens it itself.
-Reasoning = Literal["none", "open", "possible", "bracketed", "open_bracket", "harmony"]
+Reasoning = Literal["none", "open", "possible", "continued", "bracketed", "open_bracket", "harmony"]
 THOUGHTS: dict[Reasoning, Thought] = {
     "open": Thought("", END_THINK, "\n\n"),
     "possible": Thought(THINK, END_THINK, "\n\n"),
+    "continued": Thought("", END_THINK, "\n\n", is_spelled=True),
     "bracketed": Thought("[THINK]", "[/THINK]"),
-    "open_bracket": Thought("", "[/THINK]"),
+    "open_bracket": Thought("", "[/THINK]", is_spelled=True),
     "harmony": Thought(
         f"<|channel|>analysis{MESSAGE}", END_MESSAGE, "<|start|>assistant", f"<|channel|>final{MESSAGE}"
     ),
 }
-# The thoughts that a model opens itself, and what each is once the prompt has opened it.
-OPENED: dict[Reasoning, Reasoning] = {"possible": "open", "bracketed": "open_bracket"}
+# The thoughts that a model opens itself, and what each is once a message that is continued has opened it.
+OPENED: dict[Reasoning, Reasoning] = {"possible": "continued", "bracketed": "open_bracket"}
 
 
 def around_thought(thought: Thought, form: CallFormat) -> tuple[str, str]:

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from os.path import commonprefix
 
 from relay.grammar.calls.pieces import NOTHING, Alias, Decided, either
+from relay.grammar.quotes import is_quote
 from relay.grammar.states import State
 from relay.grammar.work import spend
 
@@ -72,6 +73,8 @@ class Filler(State):
             return (
                 None if canonical and self._written != self._canonical else self._then.step(byte, canonical)
             )
+        if self._end and is_quote(byte, self.ahead() if self.is_settled else self._end):
+            return None
         written = self._written + bytes([byte])
         if len(written) > MAX_FILLER_BYTES or not self._pattern.fullmatch(written):
             return None

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Sequence
 from functools import cached_property
 from os.path import commonprefix
 
+from relay.grammar.quotes import is_quote
 from relay.grammar.schema.structure import MAX_SPACES
 from relay.grammar.states import END, Literal, State
 from relay.grammar.work import spend
@@ -115,6 +116,18 @@ class Rare(State):
 def rare(mark: str, then: State) -> State:
     """After any white space."""
     return Rare(Gap(marked(mark, then)), len("".join(mark.split()).encode()))
+
+
+class Quoted(State):
+    """This tag, spelled in ordinary tokens though it has one of its own."""
+
+    __slots__ = ("_tag", "_then")
+
+    def __init__(self, tag: str, then: State) -> None:
+        self._tag, self._then = tag.encode(), then
+
+    def step(self, byte: int, canonical: bool) -> State | None:
+        return Literal(self._tag[1:], self._then) if is_quote(byte, self._tag) else None
 
 
 class Either(State):

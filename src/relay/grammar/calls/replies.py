@@ -9,7 +9,19 @@ from functools import cached_property
 
 from relay.grammar.calls.formats import MARKS, NOT_PROSE, PYTHON_TAG, SEPARATORS, CallFormat, lines_of
 from relay.grammar.calls.heads import Heads
-from relay.grammar.calls.pieces import BLANK_END, NOTHING, SPACES, Gap, Later, Rare, either, marked, rare
+from relay.grammar.calls.pieces import (
+    BLANK_END,
+    NOTHING,
+    SPACES,
+    Decided,
+    Gap,
+    Later,
+    Quoted,
+    Rare,
+    either,
+    marked,
+    rare,
+)
 from relay.grammar.calls.prose import Prose
 from relay.grammar.states import Literal, State, read
 
@@ -159,7 +171,17 @@ class OptionalCalls(_Calls):
         if self._form is CallFormat.MISTRAL_LIST:
             call = Gap(either(Literal(b"[", Gap(call)), call))
         mark = self._marks.opening[-1]
-        return Literal(mark.encode(), marked(self._marks.call.partition(mark)[2], call))
+        opening = Literal(mark.encode(), marked(self._marks.call.partition(mark)[2], call))
+        return either(opening, self._quoted_call()) if self._marks.quoted_whole else opening
+
+    def _quoted_call(self) -> State:
+        """Prose in which no call begins, until the quote closes or the model writes the opening tag."""
+        assert self._marks.quoted_whole
+        opening, closing = self._marks.quoted_whole
+        prose = Decided(Prose(Later(lambda: self._opening)))
+        return Quoted(
+            opening, Decided(Prose(either(Literal(opening.encode(), prose), Quoted(closing, prose))))
+        )
 
     def _head(self, then: State) -> State:
         return self._heads.watched(then)

@@ -12,6 +12,7 @@ from relay.grammar.calls.pieces import SPACES, Alias, Gap, Later, Rare, either, 
 from relay.grammar.calls.value_ends import ValueEnds
 from relay.grammar.calls.values import is_string
 from relay.grammar.guards import InCall
+from relay.grammar.quotes import is_quote
 from relay.grammar.schema import Bare, Member, Members
 from relay.grammar.schema.structure import MAX_SPACES
 from relay.grammar.states import Literal, State, literal, read
@@ -165,7 +166,9 @@ class _Value(State):
         content, ends = self._content, self._list.ends
         closings = self._closings
         if content and (byte == ends[0][0] or byte == ends[-1][0]):
-            closings += tuple(_Closing(end, content, end is ends[0]) for end in ends)
+            closings += tuple(
+                _Closing(end, content, end is ends[0]) for end in ends if not is_quote(byte, end)
+            )
         if closings:
             closings = tuple(each._replace(rest=each.rest[1:]) for each in closings if each.rest[0] == byte)
         if canonical and not self._takes_as_canonical(byte, closings):

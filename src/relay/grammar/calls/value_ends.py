@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 from relay.grammar.calls.formats import Marks
 from relay.grammar.calls.pieces import NOTHING, Alias
+from relay.grammar.quotes import is_quote
 from relay.grammar.states import DEAD_END, State
 
 
@@ -25,7 +26,7 @@ class ValueEnds:
 
     def after_tag(self, closed: State | None, within: State) -> State:
         """Reads on as `closed` if a mark of the format comes next, and else as `within` the value."""
-        return _BeforeMark(self, closed, within, b"")
+        return _BeforeMark(self, closed, within, ())
 
     def follower(self, beginning: bytes) -> bytes | None:
         at = bisect_left(self._followers, beginning)
@@ -33,7 +34,9 @@ class ValueEnds:
 
 
 class _BeforeMark(Alias):
-    def __init__(self, ends: ValueEnds, closed: State | None, within: State | None, begun: bytes) -> None:
+    def __init__(
+        self, ends: ValueEnds, closed: State | None, within: State | None, begun: tuple[int, ...]
+    ) -> None:
         self._ends, self._within, self._begun = ends, within, begun
         self.state = closed or NOTHING
         self.is_settled = self.state.is_settled
@@ -43,12 +46,14 @@ class _BeforeMark(Alias):
         if canonical and closed is None:
             return None
         within = self._within and self._within.step(byte, False)
-        begun = (self._begun + bytes([byte])).lstrip()
-        if (mark := self._ends.follower(begun)) is None:
+        begun = (*self._begun, byte) if self._begun or not bytes([byte]).isspace() else ()
+        if (mark := self._ends.follower(bytes(begun))) is None:
             return within
-        if mark != begun:
+        if mark != bytes(begun):
             return _BeforeMark(self._ends, closed, within, begun)
-        return closed if self._ends.steers else _after_mark(self._ends, closed, begun)
+        if is_quote(begun[0], mark):
+            return within
+        return closed if self._ends.steers else _after_mark(self._ends, closed, mark)
 
 
 def _after_mark(ends: ValueEnds, closed: State | None, latest: bytes) -> State | None:

@@ -17,6 +17,7 @@ from collections.abc import Sequence
 from itertools import takewhile
 from typing import NamedTuple
 
+import numpy as np
 from llguidance import LLMatcher, LLTokenizer, TokenizerWrapper, regex_to_lark
 from tokenizers import Tokenizer
 
@@ -24,9 +25,11 @@ from relay.grammar.interface import mask_of
 from relay.grammar.lark.parser import Alphabet, Lookahead, Parser, matcher_of
 from relay.grammar.lark.schema_numbers import rounded_keyword
 from relay.grammar.lark.states import REVIEWED, LarkState, NotAllowed
+from relay.grammar.lark.thoughts import BeforeAnswer
+from relay.grammar.quotes import Tags
 from relay.grammar.states import GrammarError as GrammarError
 from relay.model.checkpoint import Checkpoint
-from relay.model.token_bytes import TAGS, hidden_tokens, token_bytes_of
+from relay.model.token_bytes import TAGS, hidden_tokens, tag_tokens, token_bytes_of
 from relay.model.token_table import token_table_of
 
 MAX_GRAMMAR_BYTES = 128 * 2**10
@@ -56,14 +59,22 @@ def choice_grammar(choices: Sequence[str]) -> str:
 
 class _ParsedState(LarkState):
     def __init__(
-        self, parser: Parser, lookahead: Lookahead, end_tokens: frozenset[int], *, is_reviewed: bool
+        self,
+        grammars: "Grammars",
+        parser: Parser,
+        lookahead: Lookahead,
+        place: BeforeAnswer,
+        *,
+        is_reviewed: bool,
     ) -> None:
-        super().__init__(end_tokens, is_reviewed=is_reviewed)
-        self._parser, self._lookahead = parser, lookahead
+        super().__init__(grammars.end_tokens, is_reviewed=is_reviewed)
+        self._grammars, self._parser, self._lookahead, self._place = grammars, parser, lookahead, place
 
     @functools.cached_property
     def allowed(self) -> bytes:
-        return self._parser.mask()
+        if self._place.is_thinking:
+            return self._grammars.any_text
+        return self._parser.mask() if (tag := self._place.due_tag) is None else mask_of([tag])
 
     @functools.cached_property
     def forced(self) -> tuple[int, ...]:
@@ -75,10 +86,11 @@ class _ParsedState(LarkState):
         taken = list(takewhile(lambda token: token not in self.end_tokens, tokens))
         if self.is_reviewed and not self._parser.takes(taken):
             raise NotAllowed("a token cannot come there")
-        parser = self._parser.after(lambda _: [taken])
+        place, shown = self._place.after(taken)
+        parser = self._parser.after(lambda _: [shown])
         if len(taken) == len(tokens):
-            lookahead = self._lookahead.after(taken)
-            return _ParsedState(parser, lookahead, self.end_tokens, is_reviewed=self.is_reviewed)
+            lookahead = self._lookahead.after(shown)
+            return _ParsedState(self._grammars, parser, lookahead, place, is_reviewed=self.is_reviewed)
         if self.is_reviewed and not parser.may_end():
             raise NotAllowed("a token cannot come there")
         return _Ended(self.end_tokens, is_reviewed=False)
@@ -115,12 +127,16 @@ class Grammars:
 
     def __init__(self, vocabulary: Vocabulary, token_bytes: Sequence[bytes] = ()) -> None:
         """Give `token_bytes` if this process has them already."""
-        self._end_tokens = frozenset(vocabulary.end_tokens)
+        self.end_tokens = frozenset(vocabulary.end_tokens)
         self.start = functools.lru_cache(_COMPILED_GRAMMARS)(self._start)
-        if self._end_tokens:
+        if self.end_tokens:
             tokens = _TokenizerForGrammars(vocabulary, token_bytes)
-            self._tokenizer = LLTokenizer(TokenizerWrapper(tokens), eos_token=sorted(self._end_tokens))
+            self._tokenizer = LLTokenizer(TokenizerWrapper(tokens), eos_token=sorted(self.end_tokens))
             self._alphabet = Alphabet(tokens.tokens, tokens.special_token_ids, tokens.eos_token_id)
+            self._tags, self._token_bytes = tokens.tags, tokens.tokens
+            has_text = np.array([bool(each) for each in tokens.tokens])
+            has_text[tokens.special_token_ids] = False
+            self.any_text = np.packbits(has_text, bitorder="little").tobytes()  # The mask inside a thought.
 
     def matcher(self, grammar: str) -> LLMatcher:
         return matcher_of(self._tokenizer, grammar)
@@ -138,7 +154,8 @@ class Grammars:
             _check_numbers(grammar, opening.end())
         parser = Parser(self.matcher(grammar))
         lookahead, is_reviewed = Lookahead.start(self._alphabet, grammar), grammar.startswith(REVIEWED)
-        state = _ParsedState(parser, lookahead, self._end_tokens, is_reviewed=is_reviewed)
+        place = BeforeAnswer.start(grammar, self._tags, self._token_bytes)
+        state = _ParsedState(self, parser, lookahead, place, is_reviewed=is_reviewed)
         if not (is_reviewed or any(state.allowed)):
             raise GrammarError("it allows no output")
         return state
@@ -191,14 +208,13 @@ class _TokenizerForGrammars:
             each[0]: t for t, each in enumerate(self.tokens) if len(each) == 1 and t not in special
         }
 
-        added = self._tokenizer.get_added_tokens_decoder().items()
-        self._tags = {
-            entry.content: [token] for token, entry in added if entry.special and token not in special
-        }
+        self.tags = Tags(tag_tokens(self._tokenizer, vocabulary.size, ends))
 
     def __call__(self, text: str) -> list[int]:
-        parts = TAGS.split(text) if self._tags else [text]
-        return [token for part in filter(None, parts) for token in self._tags.get(part) or self._spell(part)]
+        tags, tokens = self.tags.tokens, []
+        for part in filter(None, TAGS.split(text) if tags else [text]):
+            tokens += [tags[part.encode()]] if part.encode() in tags else self._spell(part)
+        return tokens
 
     def _spell(self, text: str) -> list[int]:
         """Tokens that spell exactly this. Some tokenizers add a leading space, but not after a newline."""

@@ -22,7 +22,8 @@ class Reader(ABC):
 
     def _pass_over(self, *marks: str) -> Step[None]:
         for line in lines_of(*marks):
-            yield from self._scanner.accept_even_if_cut(line)
+            if (yield from self._scanner.accept_even_if_cut(line)) and self._scanner.has_token(line):
+                self._parts.is_closed_by_token = True
 
     def _has_neighbour(self, *openings: str) -> Step[bool]:
         """Whether another call follows inside the same tag. If so, takes what parts them."""
@@ -61,7 +62,7 @@ class MarkedReader(Reader):
         """A call may begin at any line of its opening: Qwen3-Coder often leaves out the outer tag."""
         marks, parts = self._marks, self._parts
         opening, text = marks.opening, Trimmed(parts.text)
-        while mark := (yield from self._scanner.until(opening, text)):
+        while mark := (yield from self._next_opening(text)):
             if (unused := (yield from self._after_opening(opening[opening.index(mark) + 1 :]))) is not None:
                 text.flush()
                 parts.text(mark + unused)
@@ -70,6 +71,22 @@ class MarkedReader(Reader):
             yield from self._pass_over(marks.end_call, marks.end)
             yield from self._scanner.spaces()
         text.flush()
+
+    def _next_opening(self, text: Trimmed) -> Step[str | None]:
+        """Passes on the text before it, with any call that is only quoted."""
+        scanner, opening, around = self._scanner, self._marks.opening, self._marks.quoted_whole or ()
+        closing = filter(scanner.has_token, lines_of(self._marks.end_call, self._marks.end))
+        marks, is_in_quote = [*opening, *closing], False
+        while mark := (yield from scanner.until(marks, text, or_quoted=around)):
+            if scanner.is_quote(mark):
+                is_in_quote = mark in opening
+            elif mark not in opening:
+                self._parts.is_closed_by_token = False  # The first such token may have been inside a value.
+            elif scanner.has_token(mark) or not is_in_quote:
+                break
+            for char in mark:
+                text(char)
+        return mark
 
     def _after_opening(self, lines: list[str]) -> Step[str | None]:
         taken = ""
