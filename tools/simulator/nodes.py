@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import math
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from contextlib import AbstractContextManager, AsyncExitStack, nullcontext
 from functools import partial
 from typing import Unpack, cast
@@ -60,9 +60,13 @@ class VirtualHost:
         self.now_s = self.process.loop.time
         server.network.admitted_at[holder.name] = site
         self.server, self._network, self._holder = server, server.network, holder
+        self._removed = frozenset[str]()
 
-    def removed(self) -> Container[str]:
-        return ()
+    def removed(self) -> frozenset[str]:
+        return self._removed
+
+    def learn_removed(self, names: Iterable[str]) -> None:
+        self._removed = self._removed.union(names)
 
     def site_of(self, name: str) -> str:
         return self._network.admitted_at[name]

@@ -43,7 +43,7 @@ from relay.cluster.joining.messages import (
 )
 from relay.cluster.joining.replica import SPEC_HEADER, Replica
 from relay.cluster.protocols import EDITION, PROTOCOLS_HEADER, SPOKEN, Protocols
-from relay.cluster.roster import Roster, machine_of
+from relay.cluster.roster import Roster, machine_of, nodes_of
 from relay.control.etcd.bodies import EtcdError
 from relay.errors import UserError
 from relay.migrations.encrypted import decrypt_copy
@@ -81,6 +81,8 @@ async def serving(app: web.Application) -> AsyncIterator[web.Server]:
         app,
         access_log=None,
         handler_cancellation=True,
+        auto_decompress=False,  # No caller compresses, and a few bytes could inflate for seconds.
+        lingering_time=0,  # A body that was refused ends its connection, and is not read.
         keepalive_timeout=IDLE_CONNECTION_S,
         shutdown_timeout=LAST_HANDLERS_S,
     )
@@ -133,7 +135,7 @@ class ControlServer:
 
     @asynccontextmanager
     async def listening(self, host: str, port: int, context: ssl.SSLContext) -> AsyncIterator[None]:
-        middlewares = [_explain_failures, self._check_protocols]
+        middlewares = [self._hang_up_on_the_removed, _explain_failures, self._check_protocols]
         app = web.Application(middlewares=middlewares, client_max_size=MAX_BODY_BYTES)
         app.on_response_prepare.append(_state_protocols)
         app.router.add_get("/authority", self._show_authority)
@@ -152,8 +154,21 @@ class ControlServer:
         app.add_routes(self._admin.routes(partial(self._identify, roles=GATEWAYS)))
         app.add_routes(self._pool_status.routes(partial(self._identify, roles=GATEWAYS)))
         async with serving(app) as server:
-            with closing(Door(listen_on(host, port), context, server, CONNECTIONS_PER_NODE)):
+            with closing(Door(listen_on(host, port), context, server, CONNECTIONS_PER_NODE, self._removed)):
                 yield
+
+    def _removed(self) -> frozenset[str]:
+        return nodes_of(self._gossiper.roster.removed)
+
+    @web.middleware
+    async def _hang_up_on_the_removed(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        """After one answer. The door does not pace a connection that it let in before the removal."""
+        try:
+            return await handler(request)
+        finally:
+            with suppress(UserError):
+                if holder_of(_certificate(request)).name in self._removed():
+                    request.protocol.close()
 
     @web.middleware
     async def _check_protocols(self, request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -202,7 +217,9 @@ class ControlServer:
             raise
 
     async def _update(self, request: web.Request) -> web.Response:
-        name = self._identify(request, FRONTS_TOO).name
+        name, role = self._identify(request, FRONTS_TOO)
+        if role == "worker":
+            self._gossiper.hear_poll(name)
         if said := request.query.get("has_stopped"):
             self._admin.front_stopper.hear(machine_of(name), has_stopped=said == str(True))
 

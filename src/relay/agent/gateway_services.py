@@ -104,7 +104,8 @@ class GatewayServices:
             self._duties = DutyTable(roster)
         duties = self._duties.of(machine, self._sources(), is_synced=self.gossiper.is_level)
         problem = self.gossiper.problem or self._readiness.problem
-        return ClusterUpdate(roster.addresses_for(machine), roster.removed_nodes, problem, duties)
+        addresses, removed = roster.addresses_for(machine), sorted(roster.removed)
+        return ClusterUpdate(addresses, removed, problem, duties, workers=len(roster.workers))
 
     def _sources(self) -> dict[str, SpecSource]:
         """This gateway, unless another has a later revision."""
@@ -127,6 +128,7 @@ class GatewayServices:
             stray_file,
             salt=self._salt,
             rate_limiters=self._rate_limiter.addresses,
+            removed=gossiper.roster.removed,
         )
 
     def on_refusal(self, caller: str, reason: str) -> None:

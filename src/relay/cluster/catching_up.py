@@ -13,8 +13,9 @@ from msgspec import Struct
 
 from relay.cluster.roster import Roster
 
-LISTEN_ROUNDS = 4  # Of gossip. Every machine that is up calls at least twice in this time.
+LISTEN_ROUNDS = 4  # Of gossip. In a small cluster, every machine that is up calls twice in this time.
 PATIENCE_ROUNDS = 11  # For a worker on the roster. It may be gone for good, which must need no operator.
+LONG_PATIENCE_ROUNDS = 80  # For one that polls, and so is up. In a large cluster it waits its turn to speak.
 
 LISTENING = "this gateway has just started, and is listening for what it may have missed"
 UNACCOMPANIED = (
@@ -40,6 +41,7 @@ class CatchUp:
         """
         self._name, self._needs_company = name, needs_company
         self._heard, self._met = {name}, {name}  # At any remove, and at first hand.
+        self._polling: set[str] = set()
         self._rounds = 0
         self._has_listened = self._was_sure = self._awaits_nobody = is_new
 
@@ -48,9 +50,16 @@ class CatchUp:
         self._awaits_nobody = self._awaits_nobody or not roster.machines.keys() - roster.removed - {
             self._name
         }
-        if not self._has_listened and not self._needs_company and self._rounds >= LISTEN_ROUNDS:
-            is_anyone_silent = bool(roster.machines.keys() - roster.removed - self._heard)
-            self._has_listened = not is_anyone_silent or self._rounds >= PATIENCE_ROUNDS
+        if not self._has_listened and not self._needs_company:
+            self._has_listened = self._rounds >= self._rounds_to_listen(roster)
+
+    def _rounds_to_listen(self, roster: Roster) -> int:
+        if self._polling - roster.removed - self._heard:
+            return LONG_PATIENCE_ROUNDS
+        return PATIENCE_ROUNDS if roster.machines.keys() - roster.removed - self._heard else LISTEN_ROUNDS
+
+    def on_poll(self, worker: str) -> None:
+        self._polling.add(worker)
 
     def on_gateway(self, theirs: Standing, roster: Roster) -> None:
         """`roster` is ours, with theirs merged into it."""

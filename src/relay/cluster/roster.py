@@ -9,6 +9,7 @@ The API keys are kept and shared beside it, as a `Keyring`.
 import hashlib
 from collections import Counter
 from collections.abc import Iterable, Mapping
+from functools import lru_cache
 from itertools import chain
 
 from msgspec import Struct, field
@@ -175,10 +176,11 @@ class Roster(Struct, frozen=True, omit_defaults=True):
             taken[site_of(name)] += 1
         return {name: gateways[name] for name in sorted(turns, key=turns.__getitem__)}
 
-    @property
-    def removed_nodes(self) -> list[str]:
-        """The names in the certificates that are no longer good."""
-        return sorted(name + suffix for name in self.removed for suffix in ("", GATEWAY_SUFFIX, FRONT_SUFFIX))
+
+@lru_cache(1)
+def nodes_of(machines: frozenset[str]) -> frozenset[str]:
+    """The names in their certificates."""
+    return frozenset(name + suffix for name in machines for suffix in ("", GATEWAY_SUFFIX, FRONT_SUFFIX))
 
 
 def rumour_of(gateways: Mapping[str, str]) -> Roster:

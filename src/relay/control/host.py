@@ -4,7 +4,7 @@ Nodes reach these through a `Host` and in no other way, so the simulator can run
 """
 
 import time
-from collections.abc import Container, Iterable
+from collections.abc import Iterable
 from functools import partial
 from typing import Protocol, Unpack
 
@@ -28,8 +28,11 @@ class Closable(Protocol):
 class Host(Protocol):
     def now_s(self) -> float: ...
 
-    def removed(self) -> Container[str]:
+    def removed(self) -> frozenset[str]:
         """The names of the nodes that an operator has put out of the cluster."""
+
+    def learn_removed(self, names: Iterable[str]) -> None:
+        """From a coordinator, since this machine's agent may hang, or have no disk to pass them on by."""
 
     def site_of(self, name: str) -> str:
         """Where the node with that name on its certificate was admitted."""
@@ -64,7 +67,8 @@ class RealHost:
         pool: str | None = None,
         switch: Switch | None = None,
     ) -> None:
-        self.credentials, self.removed = credentials, credentials.removed
+        self.credentials = credentials
+        self.removed, self.learn_removed = credentials.removed, credentials.removed.learn
         self._etcd_urls, self._proxy = etcd_urls, proxy
         self._datagrams, self._listen_at = datagrams, listen_at
         self._switch = switch or Switch(credentials, proxy)

@@ -73,6 +73,7 @@ class News(Struct, frozen=True, tag=True, omit_defaults=True):
     went: tuple[Peer, ...] = ()
     to_drain: tuple[Peer, ...] = ()  # `relay drain` asks these to.
     namesakes: tuple[Peer, ...] = ()  # These have been found to run under one name.
+    removed: tuple[str, ...] = ()  # Nodes that an operator has put out of the cluster.
     fingerprints: tuple[Text, ...] = ()  # The gateways', in answer to a worker that wants all.
 
 

@@ -121,6 +121,12 @@ class _Link:
     queued: dict[int, Record] = field(default_factory=dict)  # As far as the front knows.
     paced: dict[int, asyncio.TimerHandle] = field(default_factory=dict)
     gathered: dict[int, None] = field(default_factory=dict)  # Those with tokens that have yet to be sent.
+    told_removed: frozenset[str] = frozenset()
+
+    def news_of(self, removed: frozenset[str]) -> tuple[str, ...]:
+        """Those that it has yet to be told of."""
+        told, self.told_removed = self.told_removed, removed
+        return () if removed is told else tuple(sorted(removed - told))
 
     def end(self, ticket: int) -> None:
         self.readers.pop(ticket, None)
@@ -184,7 +190,7 @@ class Fronts:
             hellos = [link.hello for link in self._links.values() if not link.differs]
             self._rings.fronts_naming = {hello.is_named for hello in hellos}
             self._rings.is_used_by_fronts = not all(hello.is_drained for hello in hellos)
-            self.seen = {name for name in self.seen if name not in self._host.removed()}
+            self.seen -= (removed := self._host.removed())
             self.hung &= self.seen
             standing, now_s = self._authorizer.standing(), self._host.now_s()
             standing = replace(standing, is_late=standing.is_late or self._starts.is_late)
@@ -193,10 +199,11 @@ class Fronts:
                     if link.open:
                         self.hung.add(link.name)
                     connection.abort()
-                elif link.name in self._host.removed():
+                elif link.name in removed:
                     connection.abort()
                 else:
-                    link.channel.send(replace(standing, hears_us=link.silence.seconds < self._timing.lag_s))
+                    hears_us, news = link.silence.seconds < self._timing.lag_s, link.news_of(removed)
+                    link.channel.send(replace(standing, hears_us=hears_us, removed=news))
             if now_s >= self._waits_told_s + self._rings.timing.queue_limit_s / WAITS_TOLD:
                 self._waits_told_s = now_s
                 for link in self._links.values():

@@ -42,6 +42,7 @@ class _Told(NamedTuple):
     workers: frozenset[Peer] = frozenset()
     to_drain: frozenset[Peer] = frozenset()
     namesakes: frozenset[Peer] = frozenset()
+    removed: frozenset[str] = frozenset()
 
 
 class Workers:
@@ -106,8 +107,8 @@ class Workers:
         view, entries = self._membership.view, self._membership.snapshot.entries
         workers = frozenset(each.peer for each in view.members.values() if each.role == "worker")
         to_drain = frozenset(peer for peer in workers if keys.drain_key(peer) in entries)
-        before = self._told
-        self._told = _Told(self._membership.is_in_touch, view.plans, workers, to_drain, self._namesakes)
+        before, is_in_touch = self._told, self._membership.is_in_touch
+        self._told = _Told(is_in_touch, view.plans, workers, to_drain, self._namesakes, self._host.removed())
         if self._told == before:
             return
         news = self._news(before if before.plans.keys() <= view.plans.keys() else None)
@@ -127,6 +128,7 @@ class Workers:
             went=_in_order(known.workers - told.workers),
             to_drain=_in_order(told.to_drain - known.to_drain),
             namesakes=_in_order(told.namesakes) if told.namesakes - known.namesakes else (),
+            removed=tuple(sorted(told.removed - known.removed)),
         )
 
     def _take(self, name: str, record: wire.Record, reply: Callable[[wire.News], None]) -> None:

@@ -32,6 +32,7 @@ from relay.gateway.protocol.messages import (
     Recorded,
     Refusal,
     Report,
+    Standing,
     ToFront,
 )
 from relay.placement.terms import NEW, Reason, Terms
@@ -404,9 +405,12 @@ class Coordinators:
         if (link := self._channels.get(coordinator)) is None:  # It was on its way as we dropped the link.
             return
         try:
-            effects = self.front.receive(coordinator, link[1].decode(frame), self._host.now_s())
+            messages = link[1].decode(frame)
+            effects = self.front.receive(coordinator, messages, self._host.now_s())
         except ProtocolError as error:
             return connection.refuse(error)
+        for standing in [each for each in messages if type(each) is Standing]:
+            self._host.learn_removed(standing.removed)
         if coordinator.cell.standing:
             self.has_a_coordinator.set()
         self._perform(effects)

@@ -74,28 +74,6 @@ class Watched(Generic[Value]):
             return ""
 
 
-class Names(Watched[frozenset[str]]):
-    """A set that only grows, even on a full disk: a name with no room is an empty file beside the list."""
-
-    def __init__(self, path: Path) -> None:
-        super().__init__(path, lambda text: frozenset(text.split()))
-        self._prefix = f"{path.name}."
-
-    def add(self, names: Iterable[str]) -> None:
-        """Raises OSError if not even an empty file can be made."""
-        self.look_again()
-        if new := set(names) - self():
-            try:
-                write_whole(self._path, "\n".join(sorted(self() | new)).encode())
-            except OSError:
-                for name in new:
-                    inside(self._path.parent, self._prefix + name).touch(0o600)
-
-    def _read(self) -> str:
-        beside = sorted(self._path.parent.glob(f"{self._prefix}*"))
-        return "\n".join([super()._read(), *(each.name.removeprefix(self._prefix) for each in beside)])
-
-
 class FolderInUseError(UserError):
     """Another process has claimed the folder."""
 

@@ -1,9 +1,9 @@
 """Accepts TLS connections, and bounds how many any one caller holds. Every TLS port has one.
 
-A caller is a *stranger* until it has shown a certificate. Strangers share a fixed part of the process's
-descriptors, and the holder of a certificate has a number of its own. Past a bound the oldest connection
-goes, not the newest, so that whoever fills the places cannot keep them. `strangers` bounds their time.
-Nothing is kept of a connection that has closed.
+A caller is a *stranger* until it has shown a certificate, and a removed machine's counts as none. Strangers
+share a fixed part of the process's descriptors, and the holder of a certificate has a number of its own. Past
+a bound the oldest connection goes, not the newest, so that whoever fills the places cannot keep them.
+`strangers` bounds their time. Nothing is kept of a connection that has closed.
 """
 
 import asyncio
@@ -143,13 +143,14 @@ class Door:
             stranger = Stranger(arrival.host, arrival.hello, self._turns)
             transport = await stranger.shake_hands(arrival.socket, self._context, self._policy.handshake_s)
             certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
-            if certificate and (name := holder_of(certificate).name) in self._shut_out():
+            is_member = bool(certificate) and (name := holder_of(certificate).name) not in self._shut_out()
+            if not is_member and self._context.verify_mode == ssl.CERT_REQUIRED:
                 return transport.abort()
             protocol = self._make_protocol()
-            if certificate:
+            if is_member:
                 self._hold(name, transport)
                 protocol = _Watched(protocol, partial(self._release, name, transport))
-            is_known = bool(certificate) or self._policy.is_public
+            is_known = is_member or self._policy.is_public
             stranger.serve(transport, protocol, is_known=is_known)
             if not is_known:
                 try:

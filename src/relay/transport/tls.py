@@ -25,7 +25,8 @@ import structlog
 from cryptography import x509
 from cryptography.x509.oid import NameOID
 
-from relay.system.disk import Names, Watched
+from relay.system.disk import Watched
+from relay.system.names import Names
 from relay.transport import tcp
 
 LOOK_EVERY_S = 1.0

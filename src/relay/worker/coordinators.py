@@ -159,6 +159,7 @@ class Coordinators:
         channel.heard_s = self.host.now_s()
         if not isinstance(message, wire.News) or not (channel.is_told or message.is_whole):
             return
+        self.host.learn_removed(message.removed)
         if not self.has_joined.is_set():
             self._refusal = differences(self.member.fingerprint, message.fingerprints)
             self.has_joined.set()

@@ -20,6 +20,7 @@ from relay.agent.usage.pausing import Pause
 from relay.cluster.joining.client import NoAnswerError, UpdateSource
 from relay.cluster.joining.messages import POLL_HELD_S, ClusterUpdate
 from relay.cluster.protocols import EDITION
+from relay.cluster.roster import nodes_of
 from relay.transport.certificates import is_due
 
 EVERY_S = 0.5
@@ -107,6 +108,8 @@ class UpdatePoller:
         if update.must_pause:
             self._pause.ask()
         for credentials in self._machine.nodes_credentials:
-            credentials.removed.add(update.removed)  # So a gateway that is behind cannot let a node back in.
+            # For the next start, so that a gateway that is behind cannot let a node back in.
+            with suppress(OSError):  # Running nodes are told by the coordinators too.
+                credentials.removed.add(nodes_of(frozenset(update.removed)))
         if not self._is_gateway:
             enrolment.note_gateways(self._credentials, update.gateways)

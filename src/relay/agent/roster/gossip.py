@@ -208,6 +208,9 @@ class Gossiper:
             catalog = catalog.merge(ours.giving_way_to(theirs.catalog))
         return replace(theirs, catalog=catalog)
 
+    def hear_poll(self, worker: str) -> None:
+        self._catching_up.on_poll(worker)
+
     async def hear_keys(self, keys: Keyring) -> None:
         """From a worker."""
         if await self.key_store.merge(self.keys.from_worker(keys).shards):

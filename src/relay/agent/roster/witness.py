@@ -22,7 +22,7 @@ import msgspec
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster import gossip
 from relay.agent.specs.handing_back import to_hand_back
-from relay.cluster.catching_up import PATIENCE_ROUNDS
+from relay.cluster.catching_up import LONG_PATIENCE_ROUNDS, PATIENCE_ROUNDS
 from relay.cluster.joining.client import ControlServers, NoAnswerError
 from relay.cluster.joining.encryption import after_answer, digest_of_parts, to_show
 from relay.cluster.joining.messages import POLL_HELD_S, ROSTER, ClusterUpdate, Encrypted, Testimony
@@ -32,12 +32,13 @@ from relay.system.disk import write_whole
 EVERY_S = 0.5
 TIMEOUT_S = 2.0
 UPDATE_LASTS_S = POLL_HELD_S + 2 * EVERY_S
-# A roster grows with the machines. So by pausing in proportion, together they make some 50 calls a second.
-ROSTER_BYTES_PER_S = 2500
+CALLS_PER_S = 50  # Of all the workers together, each pausing in proportion to their number.
+MAX_PAUSE_S = 30.0
+ROSTER_BYTES_A_WORKER = 50  # At least. It gives their number until a gateway does.
 
-assert (
-    UPDATE_LASTS_S + 2 * EVERY_S < PATIENCE_ROUNDS * gossip.EVERY_S
-)  # A restarted gateway is still listening.
+# A restarted gateway hears our poll while it is still listening, and then waits for our call.
+assert POLL_HELD_S + 2 * EVERY_S < PATIENCE_ROUNDS * gossip.EVERY_S
+assert UPDATE_LASTS_S + MAX_PAUSE_S + TIMEOUT_S < LONG_PATIENCE_ROUNDS * gossip.EVERY_S
 
 
 class Witness:
@@ -60,8 +61,9 @@ class Witness:
         return [*([] if self._update.encrypted == self._whole else [self._source]), *self._update.silent]
 
     def pause_s(self) -> float:
-        share = len(self._held.get(ROSTER, Encrypted()).content) / ROSTER_BYTES_PER_S
-        return max(EVERY_S, share * random.uniform(0.5, 1.5))
+        roster_bytes = len(self._held.get(ROSTER, Encrypted()).content)
+        workers = self._update.workers or roster_bytes / ROSTER_BYTES_A_WORKER
+        return min(max(EVERY_S, workers / CALLS_PER_S * random.uniform(0.5, 1.5)), MAX_PAUSE_S)
 
     async def run(self) -> None:
         """For ever, or until the cluster refuses this machine. A dead gateway holds up none of the rest."""

@@ -154,7 +154,7 @@ class ClusterUpdate(Struct, frozen=True):
     """What every agent polls a gateway for."""
 
     gateways: list[str]  # Their control servers' addresses.
-    removed: list[str]  # Nodes.
+    removed: list[str]  # Machines.
     problem: str | None  # Why the cluster is not serving.
     duties: Duties = Duties()
     # The digest of the encrypted copy. Empty if this gateway wants to see the caller's.
@@ -162,6 +162,7 @@ class ClusterUpdate(Struct, frozen=True):
     silent: list[str] = []  # The control servers that this one does not hear.
     edition: int = EDITION
     must_pause: bool = False  # For a machine with only a front, which is about to be removed.
+    workers: int = 0  # How many machines run one, and so call as witnesses.
 
 
 class EtcdState(Struct, frozen=True):
@@ -221,6 +222,7 @@ class Access(Struct, frozen=True):
     salt: bytes = b""  # The same on every gateway, and known to nobody else.
     # The control servers that hold tenants to their limits, by their machines' names. Its own is empty.
     rate_limiters: dict[str, str] = {}
+    removed: frozenset[str] = frozenset()  # Machines.
 
 
 class EtcdRejoin(Struct, frozen=True):

@@ -1,4 +1,4 @@
-"""Whom a gateway may answer, as its agent tells it: which keys, or nobody while it is behind its cluster.
+"""Whom a gateway may answer, as its agent tells it: which keys and machines, or nobody while it is behind.
 
 It comes from the agent's memory, by way of the control server, and so does not depend on a disk.
 """
@@ -19,6 +19,7 @@ from relay.cluster.joining.client import ControlServers, NoAnswerError, RefusedE
 from relay.cluster.joining.messages import ACCESS_HELD_S, Access
 from relay.cluster.keys.keyring import Keyring, Offer
 from relay.cluster.protocols import PROTOCOLS_HEADER, SPOKEN
+from relay.cluster.roster import nodes_of
 from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
 
@@ -64,9 +65,9 @@ class AgentsWord:
                         self.has_opened.set()
 
     async def _follow_others(self) -> None:
-        """A gateway serves on while its agent hangs, so it must still hear of revocations.
+        """A gateway serves on while its agent hangs, so it must still hear of revocations and removals.
 
-        Keys only grow, so any agent's will do: it asks each in turn, and waits for none. Only its own can say
+        Both only grow, so any agent's will do: it asks each in turn, and waits for none. Only its own can say
         whether it is behind.
         """
         await self.has_opened.wait()
@@ -87,13 +88,14 @@ class AgentsWord:
                     calls[address] = tasks.create_task(ask(address))
 
     async def _ask(self, origin: str, held: Access) -> Access | None:
-        """Merges the keys that come. Returns what to ask that control server with next, if it answered."""
+        """Takes the keys and removals that come. Returns what to ask with next, if it was answered."""
         try:
             reply = await self.http.post(f"{origin}/access", content=msgspec.json.encode(held))
             access = msgspec.json.decode(reply.raise_for_status().content, type=Access)
         except (httpx.HTTPError, OSError):
             await asyncio.sleep(RETRY_S)
             return None
+        self._credentials.removed.learn(nodes_of(access.removed))
         theirs = access.keys
         self.keys = self.keys.merge(theirs.shards)
         hashes = {

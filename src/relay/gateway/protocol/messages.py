@@ -66,6 +66,7 @@ class Standing(_Message, frozen=True):
     down_s: Seconds = 0  # How long none of its rings has taken requests, or been loading.
     is_named: bool = True  # By its own node config, this pool gets new requests.
     is_late: bool = False  # Its event loop has more work than time.
+    removed: tuple[str, ...] = ()  # Nodes that are out of the cluster. Each is named once on a link.
 
 
 class Start(_Message, frozen=True, forbid_unknown_fields=True):
