@@ -638,3 +638,6 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [D971](d971-two-tests-needed-a-fifth-of-a-core.md) | Two tests of a helper's limits needed a fifth of a core | mended |  |
 | [D972](d972-two-tests-had-races.md) | Two tests had races | mended |  |
 | [D1723](d1723-traceback-as-an-agent-stops.md) | A busy gateway's agent could log an `InvalidStateError` as it stopped | mended |  |
+| [S3040](s3040-a-removal-had-one-road.md) | A removed front was still served by a gateway whose agent hung, or whose disk had no inodes | mended |  |
+| [S3041](s3041-a-removed-machine-stopped-repairs.md) | A removed machine could stop all repairs | mended |  |
+| [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended |  |

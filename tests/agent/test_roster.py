@@ -1,9 +1,16 @@
 """Gateways' rosters agree however they meet, and nothing that shuts a machine out is ever forgotten."""
 
+from pathlib import Path
+
+import msgspec
+import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from relay.cluster.catching_up import PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
+from relay.agent.host.state_folder import StateFolder
+from relay.agent.roster.witness import EVERY_S, MAX_PAUSE_S, Witness
+from relay.cluster.catching_up import LISTENING, LONG_PATIENCE_ROUNDS, PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
+from relay.cluster.joining.messages import ClusterUpdate, Encrypted
 from relay.cluster.roster import EtcdChoice, Gateway, Roster
 from relay.migrations.roster import successors_in
 
@@ -80,6 +87,36 @@ def test_a_lone_gateway_opens_without_a_silent_worker_that_it_does_not_need() ->
         problems.append(catching_up.problem(roster))
 
     assert all(problems[:-1]) and problems[-1] is None
+
+
+@pytest.mark.parametrize("worker", ["listed", "joined-after-the-backup"])
+def test_it_waits_longer_for_the_word_of_a_worker_that_polls_but_not_for_ever(worker: str) -> None:
+    roster = Roster(machines={"only": "", "listed": ""}, gateways={"only": Gateway(1, "here", "")})
+    told, untold = (CatchUp("only", is_new=False, needs_company=False) for _ in range(2))
+    for catching_up in told, untold:
+        catching_up.on_poll(worker)
+        for _ in range(LONG_PATIENCE_ROUNDS - 2):
+            catching_up.on_round(roster)
+
+    told.on_worker(worker)
+    told.on_round(roster)
+    untold.on_round(roster)
+    assert told.problem(roster) is None and untold.problem(roster) == LISTENING
+
+    untold.on_round(roster)
+    assert untold.problem(roster) is None
+
+
+def test_a_witness_pauses_by_the_number_of_workers_and_not_by_the_rosters_history(tmp_path: Path) -> None:
+    folder = StateFolder(tmp_path)
+    folder.encrypted_roster.write_bytes(msgspec.msgpack.encode(Encrypted(b"digest", bytes(2**20))))
+    witness = Witness(folder)
+    assert witness.pause_s() == MAX_PAUSE_S
+
+    witness.on_update("gateway", ClusterUpdate([], [], None, workers=2))
+    witness.on_no_update()
+
+    assert witness.pause_s() == EVERY_S
 
 
 def after_homecoming(name: str, *starts: tuple[str, str]) -> Roster:

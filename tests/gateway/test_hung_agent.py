@@ -1,4 +1,4 @@
-"""A coordinator whose agent hangs hears of a revocation from whichever other agent is in reach."""
+"""A coordinator whose agent hangs hears of revocations and removals from any other agent in reach."""
 
 import asyncio
 import shutil
@@ -32,8 +32,9 @@ def test_it_is_enough_that_the_last_of_seven_agents_knows(credentials: Credentia
             raise httpx.ConnectError("refused")
         if agent.startswith("hung") or (agent == "own" and word.has_opened.is_set()):
             await asyncio.Event().wait()
-        keys = REVOKED if agent == "knowing" else Keyring()
-        return httpx.Response(200, content=msgspec.json.encode(Access(None, keys=keys.offer({}))))
+        keys, removed = (REVOKED, ["perth-1"]) if agent == "knowing" else (Keyring(), [])
+        access = Access(None, keys=keys.offer({}), removed=frozenset(removed))
+        return httpx.Response(200, content=msgspec.json.encode(access))
 
     async def follow() -> None:
         word.http = AsyncClient(
@@ -48,3 +49,4 @@ def test_it_is_enough_that_the_last_of_seven_agents_knows(credentials: Credentia
     asyncio.run(follow())
 
     assert word.keys == REVOKED
+    assert credentials.removed() == {"perth-1", "perth-1-gateway", "perth-1-front"}
