@@ -8,6 +8,8 @@ PIP := $(BIN)/python -m pip --disable-pip-version-check install --quiet --no-com
 BYTECODE := { $(BIN)/python -m compileall -qq -j0 $(VENV)/lib 2>/dev/null || true; }
 # The order of a set of strings must not decide whether a test passes. See tests/conftest.py.
 PYTEST := PYTHONHASHSEED=0 $(BIN)/pytest --numprocesses=auto --dist=loadgroup
+# ARGS may select no test of one kind, for which pytest exits 5.
+OR_NONE = $(if $(ARGS),|| [ $$? = 5 ])
 KERNELS := $(shell grep -rlE --include='*.py' 'numba|kernels\.jit' src/relay)
 PROPERTY_TESTS = $(shell grep -rl --include='test_*.py' '^from hypothesis' tests)
 
@@ -19,7 +21,7 @@ slowly = @echo "$(1)"; end='\n'; [ -t 1 ] && end='\r'; \
 	(s=0; while sleep 1 && kill -0 $$$$ 2>/dev/null; do printf "  %d s$$end" $$((s += 1)); done) & ticker=$$!; \
 	$(2); status=$$?; kill $$ticker; exit $$status
 
-.PHONY: help setup setup-tests run test test-long test-fresh test-wheel lint format wheel plots clean
+.PHONY: help setup setup-tests run test test-long test-clusters test-untimed test-fresh test-wheel lint format wheel plots clean
 
 setup: $(VENV)/.compiled  ## Install what serving needs, and compile the kernels.
 
@@ -31,8 +33,15 @@ run: setup  ## Start the four cities, show a completion and keep serving. ARGS g
 test: setup-tests  ## Run the quick tests. ARGS go to pytest.
 	$(PYTEST) -m "not long" $(ARGS)
 
-test-long: setup-tests  ## Run all the others: random faults, drills and fuzzing.
-	$(PYTEST) -m long $(ARGS)
+test-long: setup-tests  ## Run all the others, as the next two do in turn.
+	$(MAKE) test-clusters
+	$(MAKE) test-untimed
+
+test-clusters: setup-tests  ## Run the long tests of real processes, which need the cores to themselves.
+	$(PYTEST) -m "long and not untimed" $(ARGS) $(OR_NONE)
+
+test-untimed: setup-tests  ## Run the long tests that no delay can fail: the simulator's, kernels' and fuzzing.
+	$(PYTEST) -m "long and untimed" $(ARGS) $(OR_NONE)
 
 test-fresh: setup-tests  ## Run the property tests on new examples. The others always use the same ones.
 	$(PYTEST) --hypothesis-profile=fresh $(PROPERTY_TESTS) $(ARGS)

@@ -13,7 +13,7 @@ from relay.testbed.cluster.options import Options
 from relay.transport.tls import Credentials
 from tools.certificates import issue
 
-pytest_plugins = ["tests.support.lanes"]
+pytest_plugins = ["tests.support.lanes", "tests.support.failures"]
 
 # Before NumPy loads, or each test process starts a thread for every core.
 os.environ.update(NODE_ENVIRONMENT)
@@ -37,6 +37,14 @@ def fixed_examples() -> Iterator[None]:
     with pytest.MonkeyPatch.context() as patch:
         if settings().derandomize:
             patch.setattr(providers, "_get_local_constants", providers.Constants)
+        yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_cache(tmp_path_factory: pytest.TempPathFactory) -> Iterator[None]:
+    """Workers pack weights into it and delete them, so tests that run side by side must not share one."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_CACHE_HOME", str(tmp_path_factory.mktemp("cache")))
         yield
 
 

@@ -1,4 +1,4 @@
-"""A removed machine stays out, whatever the state of the others' agents, and can take little of their time."""
+"""A removed machine stays out, even where an agent hangs, and can take little of a gateway's time."""
 
 import gzip
 import http.client

@@ -20,7 +20,7 @@ from relay.gateway import process_pool
 from relay.gateway.errors import ApiError
 from relay.gateway.fairness import TenantShares
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, Reading, connect, metric, reference, request
-from tests.processes import have_ended
+from tests.processes import has_ended, have_ended
 from tools.attacks.catalogue import MIB, head, post
 
 
@@ -188,7 +188,7 @@ def test_requests_are_served_after_every_helper_process_is_killed(cluster, http)
     killed = gateway_of(cluster).children(recursive=True)
     for process in killed:
         process.send_signal(signal.SIGKILL)
-    cluster.wait_until(lambda: not any(p.is_running() and p.status() != "zombie" for p in killed))
+    cluster.wait_until(lambda: all(map(has_ended, killed)))
 
     assert http.post("/tokenize", json={"prompt": PROMPT}).json()["tokens"] == TOKENIZER.encode(PROMPT).ids
 

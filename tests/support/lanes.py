@@ -1,7 +1,7 @@
 """How the tests are spread over the cores. See journal/quick-ci.md.
 
-Every core is busy, and yet a test that can time out never waits for one that cannot: those run last in each
-process, at the lowest priority.
+Real clusters get cores of their own: `make test-long` runs the untimed tests only after them. In any other
+run, those come last in each process, at the lowest priority.
 """
 
 import os
@@ -35,7 +35,7 @@ LANE = pytest.StashKey[Lane]()
 def lane_of(item: pytest.Function) -> Lane:
     if item.get_closest_marker("xdist_group"):  # They share a cluster.
         return Lane.CLUSTER
-    if item.get_closest_marker("untimed") or item.path.parent.name == "simulator":
+    if item.get_closest_marker("untimed"):
         return Lane.UNTIMED
     return Lane.CLUSTER if item.get_closest_marker("long") else Lane.QUICK
 
@@ -86,6 +86,11 @@ def pytest_xdist_auto_num_workers() -> int:
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_make_scheduler(config: pytest.Config, log: Producer) -> LaneScheduling | None:
     return LaneScheduling(config, log) if config.getoption("dist") == "loadgroup" else None
+
+
+def pytest_itemcollected(item: pytest.Item) -> None:
+    if item.path.parent.name == "simulator":
+        item.add_marker(pytest.mark.untimed)
 
 
 @pytest.hookimpl(trylast=True)

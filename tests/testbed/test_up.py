@@ -25,6 +25,7 @@ from relay.testbed.cluster.local import START_TIMEOUT_S, LocalCluster, local_clu
 from relay.testbed.cluster.options import Options
 from relay.testbed.fault_commands import FaultClient
 from relay.testbed.traffic.gateways import Gateways
+from tests.processes import have_ended
 from tools.certificates import issue
 from tools.chaos.targets import Targets
 
@@ -104,17 +105,10 @@ def test_its_end_ends_every_process_and_it_starts_again_in_the_same_place(
             first.process.send_signal(number)
 
             assert first.process.wait(WAIT_S) == (-number if number == signal.SIGKILL else 0)
-            assert wait_until(lambda: not any(map(is_alive, children)), WAIT_S)
+            assert have_ended(children)
 
         with local_cluster(options) as second:
             assert complete(second.url) == expected
-
-
-def is_alive(process: psutil.Process) -> bool:
-    try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
-        return False
 
 
 @pytest.mark.xdist_group("breakable")

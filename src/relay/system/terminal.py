@@ -10,6 +10,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from types import FrameType
 from typing import NamedTuple
 
 from rich.console import Console
@@ -25,6 +26,7 @@ TICK_S = 0.1
 REMINDER_S = 1.5
 LONG_REMINDER_S = 30.0
 BAR_COLUMNS = 24
+EXIT_AGAIN_S = 0.01
 
 
 class _Wait(NamedTuple):
@@ -95,12 +97,32 @@ def _row(wait: _Wait, now_s: float) -> Table:
     return row
 
 
+def _exit(_number: int, frame: FrameType | None) -> None:
+    """Not from inside a lock's own methods: it would stay held, and the way out may need it."""
+    if frame and frame.f_code.co_name in ("__enter__", "__exit__"):
+        return _exit_soon()
+    sys.exit(0)
+
+
+def _on_swallowed(swallowed: "sys.UnraisableHookArgs") -> None:
+    """Python drops what is raised in a finalizer, and a signal's handler can run in one."""
+    if swallowed.exc_type is SystemExit:
+        return _exit_soon()
+    sys.__unraisablehook__(swallowed)
+
+
+def _exit_soon() -> None:
+    signal.signal(signal.SIGALRM, _exit)
+    signal.setitimer(signal.ITIMER_REAL, EXIT_AGAIN_S)
+
+
 @contextmanager
 def open_terminal() -> Iterator[Terminal]:
     """For a command that runs until it is stopped. A signal to end then leaves the block in good order."""
     hang_up = [signal.SIGHUP] if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN else []  # Unless `nohup`.
     for number in (signal.SIGINT, signal.SIGTERM, *hang_up):
-        signal.signal(number, lambda *_: sys.exit(0))
+        signal.signal(number, _exit)
+    sys.unraisablehook = _on_swallowed
     terminal, closed = Terminal(), threading.Event()
 
     def keep_showing() -> None:

@@ -5,7 +5,10 @@ with local_cluster(Options(profile="lan")) as cluster:
     cluster.kill(cluster.stage(2))
 """
 
+import os
+import shutil
 import subprocess
+import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import replace
@@ -102,8 +105,25 @@ def local_cluster(options: Options) -> Iterator[LocalCluster]:
         process = group.spawn([*RELAY, "up", *options.arguments()], state_dir / "logs" / "up.log")
         stack.callback(_stop, process)
         cluster = LocalCluster(options.url(port, LOOPBACK), options, state_dir, process)
-        cluster.wait_until(cluster.is_whole, START_TIMEOUT_S)
-        yield cluster
+        try:
+            cluster.wait_until(cluster.is_whole, START_TIMEOUT_S)
+            yield cluster
+        except Exception as error:
+            with suppress(OSError):
+                error.add_note(f"The nodes' logs are kept in {keep_logs(state_dir)}")
+            raise
+
+
+def keep_logs(folder: Path) -> Path:
+    """Copy them out of a folder that is about to be deleted."""
+    kept = Path(tempfile.mkdtemp(prefix=kept_logs_prefix()))
+    for log in folder.rglob("*.log"):
+        shutil.copy(log, kept / "-".join(log.relative_to(folder).parts))
+    return kept
+
+
+def kept_logs_prefix() -> str:
+    return f"relay-logs-{os.getpid()}-"
 
 
 def _stop(process: Process) -> None:
