@@ -180,6 +180,15 @@ def test_a_tenants_name_stays_text(one, other, name):
     assert [row.tenant for row in usage(other)] == [name] and other.versions() == {"1e5": 1}
 
 
+@pytest.mark.parametrize("name", ["a\0b", "\0", '["x"]', "é🙂'\";--"])
+def test_a_line_that_joins_its_sum_counts_once_whatever_its_tenants_name(one, name):
+    heading, line = MONDAY._replace(tenant=name), f"/serial\n{name}"
+    write(one, "book", Row(heading, Counts(1), line, is_open=True))
+    write(one, "book", Row(heading, Counts(), line), Row(heading, Counts(1)))
+
+    assert total(one).requests == 1
+
+
 @pytest.mark.long
 @pytest.mark.untimed
 def test_a_flood_of_refusals_pushes_out_only_older_refusals(one):
@@ -194,6 +203,17 @@ def test_a_flood_of_refusals_pushes_out_only_older_refusals(one):
     one.write("a", 0, 0, [], {"refused": flood})
 
     assert [len(one.parts(request_id, 9)) for request_id in ("served", "refused", "flood")] == [1, 0, 9]
+
+
+def test_a_record_that_is_written_again_pushes_out_no_other(one, monkeypatch):
+    monkeypatch.setitem(MAX_RECORDS, "served", 10)
+    for number in range(12):
+        request = OpenRequest(Label("serial", str(number)), ACME)
+        for gateway in "begun", "ended", "summed":
+            one.write("a", 0, 0, [], {"served": {request.name: Part(request.since, request.record(gateway))}})
+
+    kept = [(each.record.request_id, *each.record.gateways) for each in one.parts(None, 99)]
+    assert kept == [(str(number), "summed") for number in range(11, 1, -1)]
 
 
 def test_open_streams_counts_are_saved_without_their_lines_and_outlive_their_coordinator(tmp_path, other):

@@ -13,6 +13,7 @@ import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import islice
 from pathlib import Path
 
 import msgspec
@@ -42,7 +43,7 @@ LOCK_TIMEOUT_S, LOCK_POLL_S = 10.0, 0.01
 
 Records = dict[str, dict[str, Part]]  # By table, and then by any name.
 
-_LISTED = "(SELECT value FROM json_each(?))"
+_LISTED = "(SELECT value FROM json_each(?))"  # Not for a client's text: SQLite may cut a string at U+0000.
 
 _failed_syncs: set[Path] = set()  # Folders whose log may have a hole on disk.
 
@@ -94,8 +95,9 @@ class Database:
                 self._put(usage_log, held := version, changed)
             for table, parts in records.items():
                 fields = ", ".join(f"json_extract(value, '$[{n}]')" for n in range(3))
-                self._sql.execute(
-                    f"REPLACE INTO {table} SELECT NULL, {fields} FROM json_each(?)",
+                self._sql.execute(  # A record keeps its number, since the numbers say which are too old.
+                    f"INSERT INTO {table} SELECT NULL, {fields} FROM json_each(?) WHERE true "
+                    "ON CONFLICT (name) DO UPDATE SET request_id = excluded.request_id, part = excluded.part",
                     [_json([(name, each.record.request_id, _json(each)) for name, each in parts.items()])],
                 )
                 last = f"(SELECT max(number) FROM {table})"
@@ -103,9 +105,11 @@ class Database:
         return held
 
     def _put(self, usage_log: str, version: int, entries: list[Entry]) -> None:
-        if gone := [row.name for _, row in entries if row.is_gone]:
+        gone = (row.name for _, row in entries if row.is_gone)
+        while names := list(islice(gone, schema.ROWS_A_STATEMENT)):
+            marks = ",".join("?" * len(names))
             self._sql.execute(
-                f"DELETE FROM counts WHERE name IN {_LISTED} AND +book = ?", (_json(gone), usage_log)
+                f"DELETE FROM counts WHERE name IN ({marks}) AND +book = ?", (*names, usage_log)
             )
         kept = (schema.columns_of(usage_log, entry) for entry in entries if not entry[1].is_gone)
         schema.put(self._sql, "counts", kept)

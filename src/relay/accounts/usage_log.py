@@ -1,7 +1,7 @@
 """A coordinator's own usage log. Changes gather in memory, one thread writes them, and another syncs them.
 
-What must always hold: no disk stops a stream, and usage is called saved only once a disk has it. While this
-gateway's is full, stalled or damaged, there is a notice, and another gateway's will do.
+What must always hold: no disk stops a stream, and usage is called saved only once a disk has synced it.
+While this gateway's is full, stalled or damaged, there is a notice, and another gateway's will do.
 """
 
 import asyncio
@@ -34,14 +34,13 @@ from relay.gateway.protocol.timing import FrontTiming
 GATHER_S = 0.1  # For changes that nobody is waiting for.
 # With so many requests open, those that end share a write too. One for each would cost a millisecond.
 MANY_OPEN = 400
-SYNC_EVERY_S = 0.2
 RETRY_S = 0.5
 PATIENCE_S = 2.0  # A disk that takes longer has stalled.
 LOOK_EVERY_S = 1.0  # At whether the file has been set aside.
 TAIL_S = 30.0  # Rows stay in memory for this long, or twice, after they are written.
 REFILL_S = 120.0  # For a new file to be given the part of this usage log that is no longer in memory.
 MAX_UNWRITTEN_RECORDS = 10_000  # Later ones are lost. Usage never is.
-assert FrontTiming().tell_s + GATHER_S + SYNC_EVERY_S < 1
+assert FrontTiming().tell_s + GATHER_S < 1
 
 log = structlog.get_logger()
 
@@ -54,7 +53,7 @@ class UsageLog:
     def __init__(self, folder: Path, owner: str) -> None:
         self._folder, self.tail = folder, Tail(new_usage_log(owner))
         self._records: Records = {}
-        self._written = self._saved = 0  # The versions that this disk has, and that any has.
+        self._written = self._saved = 0  # The versions that this file has, and that any disk has synced.
         self._has_news, self._is_awaited, self._is_unsynced = (asyncio.Event() for _ in range(3))
         self.progress = asyncio.Event()  # It is set, and replaced, at each attempt to save.
         self.copies: set[object] = set()  # Whatever is copying it to another disk, and has not failed.
@@ -73,7 +72,7 @@ class UsageLog:
 
     @property
     def is_failing(self) -> bool:
-        return "written" in self._problems
+        return bool(self._problems)
 
     @property
     def unsaved(self) -> Counts:
@@ -100,7 +99,7 @@ class UsageLog:
         self._has_news.set()
 
     async def saved(self, patience_s: float = PATIENCE_S) -> bool:
-        """Whether all usage so far would outlive this process. It waits for no disk that is failing."""
+        """Whether all usage so far would outlive a power cut. It waits for no disk that is failing."""
         wanted = self.tail.version
         self._is_awaited.set()
         with suppress(TimeoutError):
@@ -120,7 +119,7 @@ class UsageLog:
                     await self.progress.wait()
 
     def on_saved(self, version: int) -> None:
-        """After any attempt, with the version that its disk is known to have."""
+        """After any attempt, with the version that its disk is known to have synced."""
         self._saved = max(self._saved, min(version, self.tail.version))
         self.progress.set()
         self.progress = asyncio.Event()
@@ -165,7 +164,7 @@ class UsageLog:
             after, version = max(self._written, tail.floor), tail.version
             write = partial(self._write, after, version, tail.changed(after), records)
             is_written = await self._attempt("written", write)
-            self.on_saved(self._written)
+            self.on_saved(0)
             if is_written:
                 return self._is_unsynced.set()
             if self._written >= tail.floor or self.copies:
@@ -177,9 +176,12 @@ class UsageLog:
     async def _keep_synced(self) -> None:
         while await self._is_unsynced.wait():
             self._is_unsynced.clear()
-            if not await self._attempt("synced", partial(sync, self._folder)):
+            written = self._written  # All that is written during one sync shares the next.
+            is_synced = await self._attempt("synced", partial(sync, self._folder))
+            self.on_saved(written if is_synced else 0)
+            if not is_synced:
                 self._is_unsynced.set()
-            await asyncio.sleep(SYNC_EVERY_S)
+                await asyncio.sleep(RETRY_S)
 
     async def _keep_short(self) -> None:
         while True:

@@ -4,6 +4,7 @@ Relay deletes only what it made. It works only in a folder that it found empty, 
 nothing but by a name that it would have given. A name that came from outside leads nowhere but down.
 """
 
+import errno
 import fcntl
 import os
 import re
@@ -20,12 +21,15 @@ from relay.system.durable import make_folder, replacing, sync_folder
 
 LOOK_EVERY_S = 0.25
 MARK, LOCK, FETCHED = "made-by-relay", "in-use", "files"
+LOGS, KV_CACHE = "logs", "kv-cache"
 BARRIER = "lock"  # An empty folder, which stops the builds that check no format. See `migrations`.
 # Of a state folder. A build that raises it writes the number into MARK before it converts anything.
 FORMAT = 1
 _PART = r"(?!\.\.?(/|\Z))[^/\x00-\x1f]+"
 NAME_PATTERN = rf"\A{_PART}(/{_PART})*\Z"  # A relative path with no `.`, `..` or control character.
 _EARLIER_MARKS = ("tls/worker/node-key.pem", "tls/etcd/node-key.pem")  # Of `serve` and `join`, and of `up`.
+# The file has gone, is another user's, or is on a file system that takes no writes.
+_NOTHING_TO_SYNC = (errno.ENOENT, errno.EACCES, errno.EPERM, errno.EINVAL, errno.EROFS)
 
 Value = TypeVar("Value")
 
@@ -165,6 +169,21 @@ def last_claimed_s(state_dir: Path) -> float:
     return lock.stat().st_mtime if lock.exists() else 0.0
 
 
+def _sync_all(state_dir: Path) -> None:
+    """A folder that was just restored or moved may be only in memory, and a start confirms what it reads."""
+    paths, dispensable = list(state_dir.parents), {state_dir / LOGS, state_dir / KV_CACHE}
+    for folder, folders, files in os.walk(state_dir):
+        folders[:] = [name for name in folders if Path(folder, name) not in dispensable]
+        paths += [Path(folder), *(Path(folder, name) for name in files)]
+    for path in paths:
+        if path.is_file() or path.is_dir():
+            try:
+                sync_folder(path)
+            except OSError as error:
+                if error.errno not in _NOTHING_TO_SYNC:
+                    raise UserError(f"cannot sync {path} ({error.strerror}); repair the disk") from None
+
+
 @contextmanager
 def claimed(state_dir: Path) -> Iterator[Path]:
     """Adopt the state folder, and lock it against other processes. If it is never used, leave no trace."""
@@ -184,6 +203,7 @@ def claimed(state_dir: Path) -> Iterator[Path]:
                 f"another Relay is using {state_dir}; choose another --state-dir"
             ) from None
         os.utime(lock.fileno())  # An operator's commands go to the folder that was last claimed.
+        _sync_all(state_dir.resolve())
         try:
             yield state_dir.absolute()
         finally:

@@ -37,6 +37,7 @@ def make_folder(path: Path) -> None:
 
 
 def sync_folder(path: Path) -> None:
+    """Or a file."""
     folder = os.open(path, os.O_RDONLY)
     try:
         os.fsync(folder)

@@ -15,7 +15,7 @@ from relay.cluster.roster import Roster, site_of
 from relay.control.node_config import NodeConfigFile
 from relay.errors import UserError
 from relay.migrations.names import FORMER_FILES
-from relay.system.disk import FETCHED, last_claimed_s, state_home, write_whole
+from relay.system.disk import FETCHED, KV_CACHE, LOGS, last_claimed_s, state_home, write_whole
 from relay.transport.tls import Credentials
 
 TOPOLOGY = "topology.json"  # It marks the folder of `relay up`, in which each machine has its own.
@@ -41,8 +41,8 @@ class StateFolder:
         self.specs = path / "specs"  # A record of each that this machine holds.
         self.node_config = NodeConfigFile(path / "orders.json")
         self.files = path / FETCHED
-        self.kv_cache = path / "kv-cache"
-        self.logs = path / "logs"
+        self.kv_cache = path / KV_CACHE
+        self.logs = path / LOGS
         self.encrypted_roster = path / "roster.sealed"  # On the machines of workers alone, as is the next.
         self.encrypted_keys = path / "keys.sealed"
         # The rest is on gateways' machines only.

@@ -62,8 +62,11 @@ class UsageLogCopies:
         if pages:
             self._folder.make_room()
             database.merge(pages)
-            sync(self._folder.path)
-        return database.versions()
+        versions = database.versions()
+        sync(
+            self._folder.path
+        )  # Even with no pages, since the caller counts on whatever we say that we have.
+        return versions
 
     async def usage_logs_at(self, name: str) -> UsageLogs:
         """Of any gateway. Raises NoAnswerError."""

@@ -55,10 +55,14 @@ def _migrate(folder: Path) -> None:
 
 
 def _is_old(file: Path) -> bool:
-    """One that cannot even be opened is left to the agent, which serves without it or restores it."""
-    uri = f"{file.absolute().as_uri()}?mode=rw"
-    with suppress(sqlite3.Error), closing(sqlite3.connect(uri, uri=True)) as sql:
-        return schema.needs_migration(sql)
+    """On a full disk SQLite cannot make its index of the log, so there the file is read alone.
+
+    One that cannot be read either way is left to the agent, which restores it.
+    """
+    for way in ("mode=rw", "immutable=1"):
+        uri = f"{file.absolute().as_uri()}?{way}"
+        with suppress(sqlite3.Error), closing(sqlite3.connect(uri, uri=True)) as sql:
+            return schema.needs_migration(sql)
     return False
 
 
