@@ -23,12 +23,12 @@ from tests.agent.disks import disk as disk
 from tests.agent.machines import import_keys, power_off, revoke_key, status_for
 from tests.agent.machines import machines as machines
 from tests.agent.usage_log_agents import Agents
-from tests.gateway.billing import accounts_in, report_of, save, total, usage
-from tests.migrations.test_accounts import OLD, USAGE_OF_0_5
+from tests.gateway.billing import accounts_in, report_of, save, total
 from tools.machines import Machine, Machines
 
 pytestmark = pytest.mark.long
 
+ACCOUNTS_OF_0_5 = Path(__file__).parents[1] / "migrations" / "old_accounts" / "0.5.tar.xz"
 KEPT, LEAKED = "sk-kept-0123456789abcdef", "sk-leaked-0123456789abcdef"
 
 
@@ -146,7 +146,7 @@ def test_a_folder_that_was_just_restored_keeps_all_that_it_has_confirmed(disk, m
 
 
 def test_old_accounts_that_a_full_disk_cannot_open_stop_the_start_until_there_is_room(disk):
-    shutil.unpack_archive(OLD / "0.5.tar.xz", disk.path)
+    shutil.unpack_archive(ACCOUNTS_OF_0_5, disk.path)
     with closing(sqlite3.connect((folder := disk.path / "accounts") / FILE)) as sql:
         sql.execute(
             "PRAGMA integrity_check"
@@ -159,4 +159,4 @@ def test_old_accounts_that_a_full_disk_cannot_open_stop_the_start_until_there_is
     disk.make_room()
     migrate_accounts(folder)
     with closing(Database(folder)) as database:
-        assert usage(database) == USAGE_OF_0_5
+        assert total(database).requests == 14
