@@ -239,6 +239,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   draft better.
 - [A recognizer of JSON, in place of masks](recognizer.md). The model's own draw stands while its text can still become valid, so a
   schema never turns a valid answer into another.
+- [Marks are tokens](marks-are-tokens.md). A tag that ordinary tokens spell is text, if the model has a token for it.
 - [Guided JSON decides by position](guided-by-position.md). A call, and a string or number that has begun, is the model's own or the request fails.
 - [What deciding by position costs](guided-rates.md). SmolLM2-360M succeeds about 0.95 as often under `parse`, and 0.3 as often in forced calls.
 - [Tokens on trial in the ring](trials.md). The first stage holds them back, and a dropped trial starts the sequence again. Drafts lose

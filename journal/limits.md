@@ -56,8 +56,14 @@ These mask the draw before it is made, so nobody knows which token the model wou
 
 ## A quoted call
 
-The formats of calls have no escapes, so a whole call that an answer shows as an example has the same tokens as one that the model means. Models write prose around both
-([W420](bugs/w420-quoted-call-is-a-call.md)).
+Where the vocabulary has a token for a call's tag, a quote that spells the tag in other tokens is text ([marks are tokens](marks-are-tokens.md)). What is left of
+[W420](bugs/w420-quoted-call-is-a-call.md) is the quote that has the very tokens of a call:
+
+- The model writes the tag's own token inside its example.
+- Its vocabulary has no such token, as with SmolLM2 and Gemma 3, or its format has no tag, as with Llama 3.
+- The example leaves out the outer tag, as Qwen3-Coder's real calls often do.
+
+One sequence of tokens then has two meanings, so any rule gets one of them wrong. The same holds for a thought that mentions its end, if ordinary tokens opened it or the end has no token.
 
 ## A value with no type, in the formats with tags
 

@@ -172,7 +172,8 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
 | [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | mended |  |
 | [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
-| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | a limit |  |
+| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes was a call | mended |  |
+| [W3011](w3011-thought-ended-at-a-mention.md) | A thought that mentioned `</think>` ended there | mended |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | a limit |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | mended |  |
 | [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | mended |  |
@@ -215,7 +216,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W684](w684-new-model-behind-an-old-link.md) | A new model was taken for a known one, if a link that had been served now led to it | mended |  |
 | [W686](w686-flag-dropped-with-damaged-weights.md) | While MODEL's weights were damaged, a changed flag was dropped and not named | mended |  |
 | [W700](w700-a-slow-arbiter-was-taken-for-lost.md) | On busy machines a tenant had three times its streams, with no gateway lost | mended | yes |
-| [W720](w720-own-value-was-lengthened.md) | A model's own `"delete"` became the listed `"delete_all"` | mended |  |
+| [W720](w720-own-value-was-lengthened.md) | A model's own `"delete"` became the listed `"delete_all"` unreported. Since 0.7 it may again, and `steered` says so | mended |  |
 | [W760](w760-quote-and-line-break-cut-a-file.md) | A bare quote and then a raw line break cut a guided file | mended | yes |
 | [W761](w761-broken-escape-changed-text.md) | A broken `\u` changed free text | mended |  |
 | [W762](w762-number-cut-at-a-comma.md) | A number was cut at a comma or a leading zero | mended | yes |

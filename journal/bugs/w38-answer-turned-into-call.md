@@ -1,6 +1,6 @@
 # W38: A strict tool turned an answer into a call
 
-State: mended. Unless a call is forced, no name is driven. A quoted call that is whole and names a real or a barred tool is still a call, which is a stated limit.
+State: mended. Unless a call is forced, no name is driven. A whole call that is quoted is [W420](w420-quoted-call-is-a-call.md).
 
 ## How it showed
 

@@ -12,7 +12,8 @@ The templates of Qwen3-Coder, GLM and MiniMax write a string without quotes.
 
 ## Why no fix can work
 
-Both values are the same tokens. [W39](w39-values-in-tags.md) tried the other reading, which only broke the other value.
+Both values are the same tokens: each of these templates renders a call with `"12"` and one with `12` to the same text, which a test shows. To fail every such call would fail each
+number and `null` that was meant. [W39](w39-values-in-tags.md) tried the other reading, which only broke the other value.
 
 ## Test
 

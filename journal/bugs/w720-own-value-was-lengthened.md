@@ -1,6 +1,9 @@
 # W720: A model's own `"delete"` became the listed `"delete_all"`
 
-State: mended. The request ends with `invalid_output`.
+State: mended in 0.6, where the request ended with `invalid_output`. **0.7 took that fix out, on purpose.**
+
+In an answer under a schema, Relay may again choose a listed label, so `"delete"` can become `"delete_all"`. It may also replace a `null`, and continue an array under its `minItems`.
+The request succeeds, and its `steered` lists each token that Relay chose. A client that wants none must check that list. In a tool call, such a request still fails unless it says `steer`.
 
 ## How it showed
 
@@ -10,7 +13,7 @@ A review of the promises found that the fix of [H593](h593-plain-enum-failed.md)
 
 A value that the guide began must be completed, and one that the model wrote must not. Both are the same text, and a grammar's state knew only the text.
 
-## Fix
+## The fix in 0.6
 
 Whether a token was the model's own draw also follows from the tokens before it. The last stage notes the positions at which it replaced a draw (`grammar/own_tokens.py`).
 A listed string or an array that is ended too soon is a dead end if none lies within it.
@@ -19,13 +22,13 @@ After a resume, a failover or a preemption the stage has not seen the earlier dr
 
 Rejected: holding a listed value back until it is whole loses who wrote it at a resume inside it. Marking the guide's choice in the text would change what the model reads. Choosing another label would keep P124's letter, and turn `"keep"` into `"delete"`.
 
-The rule was later replaced by [one of position](../guided-by-position.md). That completes a listed label or a short array in an answer, and reports it.
+0.7 replaced the rule by [one of position](../guided-by-position.md), and deleted that file. This entry went on saying that the request fails, until an independent review noticed.
 
 ## Test
 
-`tests/gateway/test_own_values.py`, whose properties replaced the lists of slips.
+In `tests/gateway/test_own_values.py`, `test_in_an_answer_relay_chooses_the_shape` shows today's rule. `tests/simulator/test_steered.py` shows that `steered` is exact.
 
-## Cost
+## What the fix in 0.6 cost
 
 Plain requests that fail, at temperature 0. Half had the labels or the schema in their prompts.
 

@@ -17,7 +17,7 @@ from relay.testbed.traffic.schemas import draw_schema
 from tests.support.toy import TOY
 
 # If this test fails, raise the version, and add its digest.
-DIGESTS = {1: "50851e7bc23d42ec", 2: "890b32ccac0e43c1", 3: "6bdfb312ed16a31f"}
+DIGESTS = {1: "50851e7bc23d42ec", 2: "890b32ccac0e43c1", 3: "6bdfb312ed16a31f", 4: "6bdfb312ed16a31f"}
 
 
 def tokens_under(form: bytes, seed: int) -> list[int]:
