@@ -60,5 +60,6 @@ def test_other_arithmetic_or_grammars_need_a_new_edition_too():
             3: "recognizer=1 llguidance=1.9.1 arithmetic=495847611aae15af",
             4: "recognizer=2 llguidance=1.9.1 arithmetic=495847611aae15af",
             5: "recognizer=3 llguidance=1.9.1 arithmetic=495847611aae15af",
+            6: "recognizer=4 llguidance=1.9.1 arithmetic=495847611aae15af",
         }[EDITION]
     )
