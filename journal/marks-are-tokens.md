@@ -33,3 +33,8 @@ Our first guess was that only opening tags mattered. A value in GLM's format end
 ## What is left
 
 See [the limits](limits.md#a-quoted-call).
+
+## On a trained model
+
+With SmolLM3-3B at temperature 0, both questions that quote a call now give text, and both thoughts that mention their end go on, also under a schema. All of 12 real calls arrived:
+four requests, each under `auto`, with a strict tool and under `required`. Six of those calls had a tag inside an argument. The other formats were tested only with scripted tokens.
