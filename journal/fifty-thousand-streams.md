@@ -22,7 +22,7 @@ That chain is inferred from logs and profiles, and has not been reproduced.
 | A coordinator's clock stops 0.25 s after its last heartbeat | So its own lateness is never a ring's silence. |
 | It takes eight starts in each pass | Moved streams go first, and then tenants by turns. A wait of 0.5 s makes it *late*, so fronts send new requests elsewhere. |
 
-They were not measured apart, and the runs below had both. Pacing the moves at the fronts was not built: it would lengthen every small cluster's failover.
+They were not measured apart, and the runs below had both. Pacing the moves at the fronts was not built: it would lengthen every small cluster's failover. [It was built later](moving-streams.md), with a window that small clusters do not fill.
 
 ### The second run
 

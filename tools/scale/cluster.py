@@ -171,14 +171,15 @@ class HollowCluster:
             if 2 * sum(len(ring.settled) for ring in busy) < streams:
                 return None
             rings = [ring for ring in busy if ring.stages[0] in cell]
-            return {
+            ways: dict[str, Callable[[], Lost | None]] = {
                 "stage": lambda: self._lose_stage(rings, is_only_cell=is_only_cell),
                 "cell": lambda: self._lose_cell(cell, rings),
                 "coordinator": self._lose_coordinator,
                 "gateway": self._lose_gateway,
                 "etcd": self._lose_etcd,
                 "time": lambda: self._starve_cell(pool, rings),
-            }[what]()
+            }
+            return ways[what]()
 
         return lose
 
