@@ -18,7 +18,6 @@ import numpy as np
 
 from relay.system.processes import temporary_folder
 from tools.scale.cluster import HollowCluster, Layout
-from tools.scale.command import FIRST_PORT
 from tools.scale.options import Pace, Traffic
 from tools.scale.run import Load, await_forming, sleep_until
 from tools.scale.usage import Meter
@@ -36,7 +35,7 @@ class Sample(NamedTuple):
 
 
 @contextmanager
-def formed(pace: Pace, first_port: int) -> Iterator[HollowCluster]:
+def formed(pace: Pace, first_port: int | None) -> Iterator[HollowCluster]:
     with ExitStack() as stack:
         cluster = HollowCluster(stack.enter_context(temporary_folder("-relay-costs")), LAYOUT, stack)
         cluster.start_gateways(TENANTS, ["--front-processes=1"])
@@ -74,7 +73,7 @@ def sample(cluster: HollowCluster, pace: Pace, streams: int, output_tokens: int)
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--streams", type=int, default=900)
-    parser.add_argument("--node-port", type=int, default=FIRST_PORT)
+    parser.add_argument("--node-port", type=int)
     given = parser.parse_args()
     with formed(USUAL, given.node_port) as cluster:
         samples = [sample(cluster, USUAL, given.streams, LONG_TOKENS)]

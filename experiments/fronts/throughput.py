@@ -15,7 +15,6 @@ from contextlib import ExitStack
 
 from relay.system.processes import temporary_folder
 from tools.scale.cluster import HollowCluster, Layout
-from tools.scale.command import FIRST_PORT
 from tools.scale.options import SITES, Pace, Traffic
 from tools.scale.outcomes import speed
 from tools.scale.run import Load, await_forming, sleep_until
@@ -60,7 +59,7 @@ def main() -> None:
         os.sched_setaffinity(0, given.cores)
         cluster.start_gateways(TENANTS, given.flags)
         os.sched_setaffinity(0, given.others)
-        cluster.start_workers(PACE, FIRST_PORT)
+        cluster.start_workers(PACE, None)
         await_forming(cluster, print)
         clients, rates = max(len(given.others) - 1, 1), list[float]()
         for streams in map(int, given.streams.split(",")):
