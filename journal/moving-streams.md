@@ -44,7 +44,7 @@ A dishonest front can claim it for a request that was accepted, and so pass the 
 ## What lost
 
 - **Putting carried streams among those that lost their ring.** That path needs to know the ring that had the stream, and a new coordinator does not. It would have sent them all to the first ring. The queues ask the router, which asks the rings.
-- **Charging a carried stream its whole prefill.** This was built first. The longest gap of 4,500 hollow streams was 13 s, where it had been 11, since a window held about six. A ring is now given 32 at once, whatever they cost, as it is given 16 long prompts.
+- **Charging a carried stream its whole prefill.** This was built first. The longest gap of 4,500 hollow streams was 13 s, where it had been 11, since a window held about six. A ring is now given 64 at once, whatever they cost, as it is given 16 long prompts.
 - **Freeing the window at a stream's first token,** which would pace moves by the rings too. Streams that wait for pages or for a loading ring would have filled it, and the rest would have stalled at the front. Not built.
 - **A window that the coordinator divides among its fronts.** With 60 front processes each would get a few streams a round trip, though only one or two have any to move. Not built.
 - **Heartbeats from inside long work.** They would not help the rings' links or the lease, which wait for the same loop. Each pass is kept short instead.

@@ -54,6 +54,15 @@ TABLES = {
         ask d1 resumed=3
         ask e1 resumed=3 carried=1  -> e1 200, e1 to 0
     """),
+    "carried streams are offered together to a ring that seems full, until it refuses one": ({}, """
+        mend 0 pages=20
+        wait 0.3
+        ask a1 resumed=3 carried=1  -> a1 200, a1 to 0
+        ask b1 resumed=3 carried=1  -> b1 200, b1 to 0
+        no_pages b1                 -> b1 off 0
+        ask c1 resumed=3 carried=1  -> c1 200
+        wait 0.3
+    """),
     "a prompt whose prefill had begun elsewhere is next": ({}, """
         ask a1              -> a1 to 0
         ask b1              -> b1 to 0

@@ -25,7 +25,8 @@ _SMALL_TOKENS = 128  # Among tenants that have had nothing, a prompt shorter tha
 _CHAT_TOKENS = 256  # No shorter prompt leaves the short lane, however slow the ring.
 # A ring may be given this many long prompts, whatever they cost. Only it knows which are mostly cached.
 LONG_PROMPTS = 16
-CARRIED_STREAMS = 32  # Likewise of streams that were running, whose pages it is likely to have.
+CARRIED_STREAMS = 64  # Likewise of streams that were running, whose pages it is likely to have.
+REFUSAL_S = 0.5  # For so long after a ring has had no pages, those too are offered one at a time.
 MAX_PASSED_OVER = 64  # In one pass through a queue. Those behind them have had more than they have.
 _LEAVING = 0.7, 1.2  # Times the age at which a client last gave up.
 
@@ -214,7 +215,8 @@ def is_being_prefilled(record: Record, rings: Iterable[Ring]) -> bool:
 def _can_start(record: Record, ring: Ring, now_s: float) -> bool:
     if record.was_running:
         has_time = len(ring.owed_s[record.queue]) < CARRIED_STREAMS or ring.can_owe_more(record.queue)
-        return has_time and _may_ask_for_pages(record, ring, now_s)
+        # The pages that seem to be taken may be its own, which a silent coordinator has yet to give up.
+        return has_time and (now_s - ring.refused_s > REFUSAL_S or _may_ask_for_pages(record, ring, now_s))
     has_seat = record.lane == "long" and len(ring.owed_s["long"]) < LONG_PROMPTS
     has_time = has_seat or ring.can_start_more(record.queue) or _is_under_share(record, ring)
     has_place = ring.has_place_for(record.job.tenant, record.job.weight)
