@@ -48,11 +48,17 @@ def test_a_hand_over_that_fails_says_so(tmp_path, asked, fault):
 def test_what_a_gateway_serves_until_it_has_stopped_is_taken_over(tmp_path):
     async def story() -> None:
         (agents := Agents(tmp_path, "ab")).serve("b", "first")
-        has_stopped = iter([False, True])
-        agents.pause = lambda: agents.serve("b", str(answer := next(has_stopped))) or answer
-        await agents.of["a"].take_over("b")
+        answers = [False, True, False, True, True]  # Its first pause ends during the hand-over.
 
-        assert agents.requests_on("a") == 3
+        def pause() -> bool:
+            if len(answers) > 1:
+                agents.serve("b", str(len(answers)))
+            return answers.pop(0)
+
+        agents.pause = pause
+        versions = await agents.of["a"].take_over("b")
+
+        assert agents.requests_on("a") == 5 and versions == agents.usage_logs_on("a")
 
     asyncio.run(story())
 

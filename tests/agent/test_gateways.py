@@ -63,7 +63,7 @@ def test_the_cluster_outlives_an_old_disk_and_then_its_first_machine(tmp_path: P
             assert reading.until().tokens == reference(1500)
         newcomer = machines.join("newcomer", third.token(), "--site=d")
         machines.wait_until(lambda: newcomer.folder.identity and newcomer.name in second.nodes())
-        assert second.operate("remove", lost).returncode == 0
+        assert second.operate("remove", lost, "--force").returncode == 0
         machines.wait_until(lambda: is_whole([second, third]))
 
         # With half of etcd's disks gone there is no quorum to be had, so it starts afresh.

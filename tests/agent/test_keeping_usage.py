@@ -39,6 +39,15 @@ def billed(gateway: Machine) -> int | None:
     return None if done.returncode else sum(row["output_tokens"] for row in json.loads(done.stdout))
 
 
+def is_total_whole(gateway: Machine) -> bool:
+    return gateway.operate("usage", "--strict").returncode == 0
+
+
+def gaps_named_by(gateway: Machine) -> str:
+    done = gateway.operate("usage", "--strict")
+    return done.stderr if done.returncode else ""
+
+
 def usage_logs_on(gateway: Machine) -> list[str]:
     with closing(Database(gateway.folder.accounts)) as database:
         return list(database.versions())
@@ -84,6 +93,7 @@ def test_a_gateway_that_is_removed_while_it_serves_first_gives_up_its_usage(mach
         assert (done := first.operate("remove", second.name)).returncode == 0, done.stderr
 
     assert billed(first) == cut.result() > 0
+    machines.wait_until(lambda: is_total_whole(first))
 
 
 def test_a_front_that_is_removed_while_it_serves_first_gives_up_its_usage(machines):
@@ -117,8 +127,11 @@ def test_a_front_that_hangs_is_removed_only_once_it_has_stopped(machines, hung):
         each.resume()
     machines.wait_until(lambda: billed(other) == 5)
     assert front.name not in other.folder.roster.removed
-    power_off(machines, front)
+    front.process.terminate()
+    assert front.process.wait(300) == 0
+    machines.wait_until(lambda: is_total_whole(other))
     machines.wait_until(lambda: other.operate("remove", front.name).returncode == 0)
+    assert is_total_whole(other)
 
 
 def test_a_front_that_hangs_in_a_request_is_not_taken_for_gone_once_its_links_are_dropped(machines):
@@ -159,9 +172,40 @@ def test_a_front_that_hung_before_its_coordinator_started_again_is_not_taken_for
     machines.reboot(gateway)
     machines.wait_until(gateway.is_serving)
 
+    assert f"may lack usage of {front.name}" in gaps_named_by(gateway)
     refused = gateway.operate("remove", front.name)
     assert refused.returncode == 1 and "--force" in refused.stderr
-    assert gateway.operate("remove", front.name, "--force").returncode == 0
+    forced = gateway.operate("remove", front.name, "--force")
+    assert forced.returncode == 0 and f"may lack usage of {front.name}" in forced.stderr
+    assert f"may lack usage of {front.name}" in gaps_named_by(gateway)
+
+
+def test_a_total_is_short_while_a_front_holds_counts_and_says_so_even_without_strict(machines):
+    (gateway,) = gateways_of(machines, 1)
+    front = machines.join("front", gateway.token("--front"), "--front", "--front-processes=2")
+    machines.wait_until(front.is_serving)
+    with closing(sqlite3.connect(gateway.folder.accounts / FILE, timeout=120)) as stalled:
+        stalled.execute("BEGIN IMMEDIATE")
+        assert tokens_from(front, 5) == 5
+        machines.wait_until(lambda: f"This lacks usage of {front.name}" in gateway.operate("usage").stderr)
+        assert gateway.operate("remove", front.name).returncode == 1
+
+    machines.wait_until(lambda: is_total_whole(gateway) and billed(gateway) == 5)
+
+
+def test_new_gateways_know_of_the_usage_that_they_have_yet_to_be_given(machines):
+    (first,) = gateways_of(machines, 1)
+    assert tokens_from(first, 5) == 5
+    machines.upgrade(first, {})
+    machines.wait_until(lambda: first.is_serving() and first.folder.roster.usage_logs)
+    first.child("accounts").suspend()  # It alone copies the usage logs of earlier lives.
+    second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker")
+    machines.wait_until(second.is_serving)
+    power_off(machines, first)
+
+    assert second.operate("remove", first.name).returncode == 1
+    assert second.operate("remove", first.name, "--force").returncode == 0
+    machines.wait_until(lambda: "is on no gateway that answers" in gaps_named_by(second))
 
 
 @pytest.mark.parametrize("count", [3, 2])  # Of two, etcd loses its quorum with either's agent.
@@ -169,12 +213,16 @@ def test_a_gateway_that_serves_while_its_agent_hangs_is_removed_only_once_it_has
     first, *_, hung = gateways_of(machines, count)
     hung.process.send_signal(signal.SIGSTOP)
     refused = first.operate("remove", hung.name)
-    assert refused.returncode == 1 and "still serves" in refused.stderr
+    assert refused.returncode == 1 and "did not hand over" in refused.stderr
 
     assert tokens_from(hung, 5) == 5
     machines.wait_until(lambda: billed(first) == 5)
-    power_off(machines, hung)
+    hung.process.send_signal(signal.SIGCONT)
+    machines.wait_until(lambda: is_total_whole(hung) and is_total_whole(first))
+    hung.process.terminate()
+    assert hung.process.wait(300) == 0
     machines.wait_until(lambda: first.operate("remove", hung.name).returncode == 0)
+    machines.wait_until(lambda: is_total_whole(first) and billed(first) == 5)
 
 
 def test_usage_outlives_a_gateway_whose_disk_is_full_and_whose_agent_hangs(machines):
@@ -222,7 +270,7 @@ def test_usage_outlives_its_holders_if_they_are_lost_one_after_another(machines)
     assert all(f"may lack usage of {each.name}" in done.stderr for each in lost)
 
     refused = asked.operate("remove", owner)
-    assert refused.returncode == 1 and "may have no copy" in refused.stderr and "--force" in refused.stderr
+    assert refused.returncode == 1 and "did not hand over" in refused.stderr and "--force" in refused.stderr
     for each in lost:
         machines.reboot(each)
         left[each.name] = each

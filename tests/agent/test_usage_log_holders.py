@@ -4,14 +4,13 @@ import asyncio
 import shutil
 import sqlite3
 from contextlib import closing
-from itertools import combinations
 from random import Random
 
 import pytest
 
 from relay.accounts import write_log
 from relay.accounts.database import FILE, Database, those_set_aside
-from relay.accounts.holders import holders_of, may_be_all_holders
+from relay.accounts.holders import holders_of
 from relay.accounts.pages import PAGE_ROWS, Page, UsageLogs
 from relay.accounts.queries import UsageQuery
 from relay.accounts.tail import Tail
@@ -46,16 +45,14 @@ def sites_of(names) -> set[str]:
 
 
 @pytest.mark.parametrize("sites", [1, 2, 3, 4])
-def test_holders_are_in_as_many_sites_as_there_are_and_a_removal_knows_which_may_be_all(sites):
+def test_holders_are_in_as_many_sites_as_there_are(sites):
     names = [f"site{number % sites}-{number}" for number in range(8)]
     roster = Roster(gateways={name: Gateway(1, name, "") for name in names})
     for owner in (*names, "gone-1", "imported"):
         holders = holders_of(owner, roster)
 
         assert len(holders) == 3 and len(sites_of(holders)) == min(sites, 3)
-        assert (holders[0] == owner) == (owner in names) and may_be_all_holders(holders, roster)
-    assert not any(may_be_all_holders(pair, roster) for pair in combinations(names, 2))
-    assert may_be_all_holders([name for name in names if site_of(name) == "site0"], roster) == (sites == 1)
+        assert (holders[0] == owner) == (owner in names)
 
 
 @story

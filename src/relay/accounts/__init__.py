@@ -5,5 +5,5 @@
 - At a coordinator, `open_requests` has those in progress. `limits` asks the `limiter` whether each may start,
   `usage_log` writes them down, and `replicator` takes that to other gateways.
 - The gateway's agent shares the same `database`, and keeps a `spare` of it. It keeps each usage log on its
-  three `holders`, and adds up the `totals`.
+  three `holders`, adds up the `totals`, and names their `gaps`.
 """

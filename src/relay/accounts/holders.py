@@ -10,7 +10,7 @@ from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
-from relay.cluster.roster import Roster, site_of
+from relay.cluster.roster import Roster
 
 COPIES = 3
 
@@ -33,12 +33,6 @@ def by_owner(versions: Mapping[str, int]) -> dict[str, dict[str, int]]:
 def holders_of(owner: str, roster: Roster, without: Collection[str] = ()) -> list[str]:
     """Others stand in for the gateways that are left out."""
     return list(replace(roster, removed=roster.removed.union(without)).gateways_for(owner))[:COPIES]
-
-
-def may_be_all_holders(names: Collection[str], roster: Roster) -> bool:
-    """Whether some usage log may be on these gateways and no other."""
-    sites = {site_of(name) for name in roster.current_gateways}
-    return len(names) >= COPIES and len({site_of(name) for name in names}) >= min(COPIES, len(sites))
 
 
 def covers(later: Mapping[str, int], earlier: Mapping[str, int]) -> bool:

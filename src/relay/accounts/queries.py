@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from relay.accounts.totals import Scope
+from relay.accounts.totals import Gap, Scope
 
 
 class UsageQuery(Struct, frozen=True, forbid_unknown_fields=True):
@@ -13,6 +13,13 @@ class UsageQuery(Struct, frozen=True, forbid_unknown_fields=True):
     since: date = date.min
     until: date = date.max
     by_day: bool = False
+
+
+class Totalling(Struct, frozen=True):
+    """A query, as an agent passes it to its accounts process."""
+
+    query: UsageQuery
+    gaps: list[Gap]  # Those of the fronts, which only agents hear from.
 
 
 class RecordsQuery(Struct, frozen=True, forbid_unknown_fields=True):

@@ -78,15 +78,25 @@ class Usage(Struct, frozen=True, omit_defaults=True, gc=False):
     cached_tokens: int
     output_tokens: int
     day: str | None = None
-    may_lack: tuple[str, ...] = ()  # The gateways whose usage may not all be in it.
+    may_lack: tuple[str, ...] = ()  # The machines whose usage may not all be in it.
 
 
 class Gap(Struct, frozen=True):
     """Usage that a total lacks, or may."""
 
-    gateway: str
+    gateway: str  # Or a machine with only a front.
     reason: str
     is_certain: bool = False
+    since: str = ""  # The first day that it concerns, and the last. Empty if there is no such bound.
+    until: str = ""
+
+    def concerns(self, since: str, until: str) -> bool:
+        """Whether it may be of any of these days."""
+        return self.since <= until and (not self.until or since <= self.until)
+
+    def __str__(self) -> str:
+        days = f" from {self.since}" * bool(self.since) + f" until {self.until}" * bool(self.until)
+        return f"usage of {self.gateway}{days}: {self.reason}"
 
 
 class UsageReport(Struct, frozen=True):

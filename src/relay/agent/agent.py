@@ -23,6 +23,7 @@ from relay.agent.pools.assigned_worker import DRAIN_LIMIT_S, AssignedWorker
 from relay.agent.pools.following import EVERY_S, RETRY_S, Follower
 from relay.agent.roster.witness import Witness
 from relay.agent.specs.model_files import ModelFiles
+from relay.agent.usage.own_front import FrontWord, OwnFront
 from relay.agent.usage.pausing import Pause
 from relay.control.node_config import CANNOT_OPEN
 from relay.errors import UserError, first_of
@@ -89,20 +90,21 @@ class Agent:
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self._front = Child("front", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
-        self._pause = Pause([self._front, self._gateway])
+        self._pause, self._own_front = Pause([self._front, self._gateway]), OwnFront()
         self._poller = UpdatePoller(
-            machine, self._follower, self._witness, self._printer, self._lag_s, self._pause
+            machine, self._follower, self._witness, self._printer, self._lag_s, self._pause, self._front_word
         )
         self.services: GatewayServices | None = None
         if machine.api and is_gateway:
             from relay.agent import gateway_services  # Other agents do without the libraries that it brings.
 
             self.services = gateway_services.GatewayServices(
-                machine, machine.api, model_files, terminal, group
+                machine, machine.api, model_files, terminal, group, self._front_word
             )
         self._drain, self._stop = asyncio.Event(), asyncio.Event()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._invite, self._served, self._has_lost_usage = invite, served, False
+        self._has_ended = False  # All of its nodes.
 
     @property
     def children(self) -> dict[str, Child]:
@@ -112,6 +114,13 @@ class Agent:
 
     def _lag_s(self) -> float:
         return self.services.gossiper.lag_s if self.services else 0
+
+    def _front_word(self) -> FrontWord:
+        has_stopped = self._pause.has_stopped or self._has_ended
+        return self._own_front.word(has_stopped=has_stopped and not self._has_lost_usage)
+
+    def _ask_to_pause(self) -> bool:
+        return self._pause.ask() and not self._has_lost_usage
 
     def stop(self) -> None:
         """Any thread may call this."""
@@ -130,7 +139,7 @@ class Agent:
         accounts = self.services.accounts.running(self._persist) if self.services else nullcontext()
         async with accounts, asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
-                chores = await self.services.begin(stack, self._persist, self._pause.ask)
+                chores = await self.services.begin(stack, self._persist, self._ask_to_pause)
                 gc.freeze()  # Or each full collection would walk every module while etcd's heartbeats wait.
                 port = self.services.ports.coordinator
                 self._follower.own_coordinator = self.machine.listeners.from_here(port)
@@ -153,6 +162,8 @@ class Agent:
             for chore in chores:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
             await self._stop.wait()
+        self._has_ended = True
+        await self._poller.give_last_word()
         if self._has_lost_usage:
             raise UserError("this machine has stopped with usage that it could not save, as is said above")
 
@@ -210,6 +221,7 @@ class Agent:
         if event.get("event") == "model not loaded":
             self._follower.on_failure()
         self._has_lost_usage |= event.get("event") == USAGE_LOST
+        self._own_front.on_event(event)
         self._printer.on_front_event(event)
 
     async def _drain_when_asked(self) -> None:
@@ -220,7 +232,9 @@ class Agent:
                 await self._front.drain()
                 await self._gateway.drain()
                 if self.services:
-                    await self.services.accounts.leave(self._terminal.warn)
+                    await self.services.statements.leave(
+                        self._terminal.warn, has_lost_usage=self._has_lost_usage
+                    )
                 await self._worker.drain()
                 await self._pause.outlast()
         self._stop.set()

@@ -28,6 +28,7 @@ from relay.agent.join.handler import JoinHandler, NotYetError, removal_notice
 from relay.agent.pools.lost_specs import LostSpecs
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.roster.long_poll import LongPolls
+from relay.agent.usage.own_front import FrontWord
 from relay.cluster.catalog import POOL_PATTERN
 from relay.cluster.joining.client import REFUSED, SAME_VERSION
 from relay.cluster.joining.encryption import EncryptedCopy
@@ -220,8 +221,8 @@ class ControlServer:
         name, role = self._identify(request, FRONTS_TOO)
         if role == "worker":
             self._gossiper.hear_poll(name)
-        if said := request.query.get("has_stopped"):
-            self._admin.front_stopper.hear(machine_of(name), has_stopped=said == str(True))
+        if said := request.query.get("front"):
+            self._admin.fronts.hear(machine_of(name), msgspec.json.decode(said, type=FrontWord))
 
         def update() -> ClusterUpdate:
             self._identify(request, FRONTS_TOO)  # It may have been removed since.
@@ -238,7 +239,7 @@ class ControlServer:
         wants_witness = machine not in gossiper.roster.machines or gossiper.awaited_workers
         encrypted = b"" if wants_witness or self._host.lost_specs.asked_for else self._encrypted_copy().digest
         silent = [gateways[name].address for name in gossiper.silent]
-        must_pause = self._admin.front_stopper.is_asked(machine)
+        must_pause = self._admin.fronts.is_asked_to_stop(machine)
         return replace(self._host.update(machine), encrypted=encrypted, silent=silent, must_pause=must_pause)
 
     async def _access(self, request: web.Request) -> web.Response:

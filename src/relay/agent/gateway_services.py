@@ -25,9 +25,11 @@ from relay.agent.roster import gossip
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.specs.model_files import ModelFiles
 from relay.agent.usage.accounts_child import AccountsChild
-from relay.agent.usage.front_removal import FrontStopper
+from relay.agent.usage.front_words import FrontWords
 from relay.agent.usage.other_gateways import OtherGateways
+from relay.agent.usage.own_front import FrontWord
 from relay.agent.usage.rate_limiter import RateLimiter
+from relay.agent.usage.statements import Statements
 from relay.cluster.catching_up import CatchUp
 from relay.cluster.duties import DutyTable
 from relay.cluster.joining.client import ControlServers
@@ -61,6 +63,7 @@ class GatewayServices:
         model_files: ModelFiles,
         terminal: Terminal,
         group: ProcessGroup,
+        own_word: Callable[[], FrontWord],
     ) -> None:
         self._machine, self._api, self._model_files, self._terminal = machine, api, model_files, terminal
         self._folder, self._name = machine.folder, machine.identity.name
@@ -69,8 +72,10 @@ class GatewayServices:
         self.gossiper = Gossiper(
             self._folder, self._name, catching_up, self._control_servers, model_files, self._on_roster
         )
-        self._others = OtherGateways(self._name, self._control_servers, lambda: self.gossiper)
+        others = OtherGateways(self._name, self._control_servers, lambda: self.gossiper)
         self.accounts = AccountsChild(self._folder, self.gossiper, group)
+        self._fronts = FrontWords(self.gossiper, others, own_word)
+        self.statements = Statements(self.gossiper, self.accounts, self._fronts)
         self._rate_limiter = RateLimiter(self.gossiper)
         self.ports = GatewayPorts(0, 0, 0)  # Known once it has begun.
         self._salt = hmac.digest(Authority.load(self._folder.node_authority).secret, b"salt", "sha256")
@@ -160,7 +165,7 @@ class GatewayServices:
             self.accounts,
             self._rate_limiter.limiter,
             pause,
-            FrontStopper(self._others, pool_status.linked_fronts),
+            self._fronts,
         )
         control_server = ControlServer(self, folder, self.gossiper, self._etcd_in_use, admin, pool_status)
         context = folder.control_server.server_context(clients=folder.worker.authority)
@@ -170,6 +175,7 @@ class GatewayServices:
         return [
             self.gossiper.run,
             self._rate_limiter.run,
+            self.statements.run,
             self._readiness.watch,
             self.pool_controller.run,
             self._cell_keeper.run,

@@ -141,17 +141,16 @@ def token(
 def remove(
     node: Annotated[str, Argument(help="As `relay status` lists it.")],
     state_dir: GatewaysFolder = None,
-    # Off because it can lose usage (journal/usage.md). It is for a gateway that is not to be trusted.
-    force: Annotated[
-        bool, Option("--force", help="Do not first take a running gateway's or front's last usage.")
-    ] = False,
+    # Off because it can lose usage (journal/usage.md). It is for a machine that is lost, or not trusted.
+    force: Annotated[bool, Option("--force", help="Give up any usage that it has not handed over.")] = False,
 ) -> None:
     """Shut a machine out of the cluster for good. A spare takes its stage."""
     from relay.cli.common.admin import remove_machine
 
     if not node.isprintable():
         raise UserError("a machine's name is printable text")
-    remove_machine(state_dir, node, force=force)
+    for gap in remove_machine(state_dir, node, force=force):
+        typer.echo(f"Totals will say that they may lack {gap}", err=True)
     typer.echo(
         f"{node} is shut out. If it still has a good token, end that with `relay token --revoke TOKEN`."
     )

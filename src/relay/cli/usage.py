@@ -35,9 +35,7 @@ def usage(
     heading = (*["day"] * by_day, "tenant", "model", "requests", "prompt", "cached", "output")
     print(json_text(found.usage) if as_json else table(heading, map(_row, found.usage)))
     for gap in found.gaps:
-        echo(
-            f"This {'lacks' if gap.is_certain else 'may lack'} usage of {gap.gateway}: {gap.reason}", err=True
-        )
+        echo(f"This {'lacks' if gap.is_certain else 'may lack'} {gap}", err=True)
     if any(gap.is_certain or strict for gap in found.gaps):
         raise UserError("these totals are not known to be whole")
 

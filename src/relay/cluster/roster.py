@@ -35,6 +35,23 @@ class EtcdChoice(Struct, frozen=True, order=True, omit_defaults=True):
     credentials: tuple[bytes, ...] = ()  # For that: an authority, a certificate and a key, or none.
 
 
+class Statement(Struct, frozen=True, order=True, array_like=True):
+    """A gateway's or a front's last word on its usage. See `accounts.gaps`."""
+
+    stamp: int = 0
+    since: str = ""  # Any usage of an earlier day is saved, in the versions that `Roster.usage_logs` gives.
+    has_stopped: bool = False  # So is all the rest, and it serves no more.
+    life: int = 0  # The stamp of the gateway's record. A front has none.
+
+
+class Written(Struct, frozen=True, order=True, array_like=True):
+    """How far a usage log is known to have got, and the days that it may have usage of."""
+
+    version: int
+    since: str
+    until: str
+
+
 class Roster(Struct, frozen=True, omit_defaults=True):
     machines: dict[str, str] = {}  # The digest of each one's public key, by name.
     gateways: dict[str, Gateway] = {}  # By their machines' names. See `current_gateways`.
@@ -50,8 +67,11 @@ class Roster(Struct, frozen=True, omit_defaults=True):
     fronts: dict[str, str] = {}  # As `machines`, for those that run only a front. They witness nothing.
     catalog: Catalog = Catalog()
     editions: frozenset[int] = frozenset()  # That its gateways have had.
-    # A gateway that was removed by force, another that was down then, and the stamp of that one's record.
-    lost_together: frozenset[tuple[str, str, int]] = frozenset()
+    statements: dict[str, Statement] = {}  # By machine.
+    usage_logs: dict[str, Written] = {}
+    removed_on: dict[str, str] = {}  # The day on which each gateway or front was removed.
+    # A gateway that came back on an old disk, and the first and last days that it may have lost usage of.
+    restored: frozenset[tuple[str, str, str]] = frozenset()
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -68,7 +88,10 @@ class Roster(Struct, frozen=True, omit_defaults=True):
             fronts=greatest(self.fronts, other.fronts),
             catalog=self.catalog.merge(other.catalog),
             editions=self.editions | other.editions,
-            lost_together=self.lost_together | other.lost_together,
+            statements=greatest(self.statements, other.statements),
+            usage_logs=greatest(self.usage_logs, other.usage_logs),
+            removed_on=greatest(self.removed_on, other.removed_on),
+            restored=self.restored | other.restored,
         )
 
     def digest(self) -> bytes:
@@ -104,11 +127,6 @@ class Roster(Struct, frozen=True, omit_defaults=True):
         """Whether these include most of the gateways."""
         gateways = self.current_gateways.keys()
         return 2 * len(gateways & names) > len(gateways)
-
-    def lost_with(self, name: str) -> set[str]:
-        """Those that were removed by force while this gateway was down, unless it has started since."""
-        stamp = self.gateways[name].stamp
-        return {gone for gone, other, then in self.lost_together if (other, then) == (name, stamp)}
 
     def _is_succeeded(self, name: str) -> bool:
         """If it was only down, its next record undoes this."""

@@ -147,8 +147,6 @@ class Fronts:
         self._granted: dict[Hashable, tuple[_Link, int]] = {}  # Each open stream's link and ticket.
         self._waits_told_s = 0.0
         self._gathering: asyncio.TimerHandle | None = None
-        self.hung: set[str] = set()  # Those that fell silent with requests open, and have not been back.
-        self.seen: set[str] = set()  # All that have had a link.
 
     @property
     def present(self) -> dict[str, Hello]:
@@ -190,16 +188,11 @@ class Fronts:
             hellos = [link.hello for link in self._links.values() if not link.differs]
             self._rings.fronts_naming = {hello.is_named for hello in hellos}
             self._rings.is_used_by_fronts = not all(hello.is_drained for hello in hellos)
-            self.seen -= (removed := self._host.removed())
-            self.hung &= self.seen
+            removed = self._host.removed()
             standing, now_s = self._authorizer.standing(), self._host.now_s()
             standing = replace(standing, is_late=standing.is_late or self._starts.is_late)
             for connection, link in list(self._links.items()):
-                if link.silence.tick(now_s) > self._timing.forget_s:
-                    if link.open:
-                        self.hung.add(link.name)
-                    connection.abort()
-                elif link.name in removed:
+                if link.silence.tick(now_s) > self._timing.forget_s or link.name in removed:
                     connection.abort()
                 else:
                     hears_us, news = link.silence.seconds < self._timing.lag_s, link.news_of(removed)
@@ -228,8 +221,6 @@ class Fronts:
         differs = bool(
             SPOKEN.differences(hello.protocols) or differences(hello.fingerprint, [standing.fingerprint])
         )
-        self.seen.add(name)
-        self.hung.discard(name)
         self._links[connection] = _Link(name, hello, channel, HeartbeatTimer(self._host.now_s()), differs)
 
     def on_frame(self, connection: Connection, frame: bytes) -> None:

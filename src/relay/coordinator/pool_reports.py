@@ -27,8 +27,6 @@ def _describe(pool: OpenPool) -> Status:
         rings=[replace(ring, pool=pool.id) for ring in part.rings],
         links=[replace(link, pool=pool.id) for link in part.links],
         pools=[PoolSummary(pool.id, part.model, pool.rings.is_named, part.problem, part.is_stuck)],
-        hung_fronts=sorted(pool.fronts.hung),
-        seen_fronts=sorted(pool.fronts.seen),
     )
 
 

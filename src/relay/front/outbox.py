@@ -5,6 +5,7 @@ And no counts of a request are sent after its summary, on which a coordinator ma
 """
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import reduce
@@ -17,10 +18,10 @@ from relay.accounts.totals import Counts, counts_in
 from relay.front.streams.pending_requests import Bill
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.messages import Report
-from relay.system.logs import USAGE_LOST
+from relay.system.logs import USAGE_LOST, tell_of_held_usage
 
 SETTLE_S = 3.0  # No client waits longer than this for its usage to be saved.
-RETRY_S, POLL_S = 0.5, 0.05
+RETRY_S, POLL_S, TELL_EVERY_S = 0.5, 0.05, 0.25
 AT_ONCE = 200  # Of those that have waited, once a coordinator has taken one.
 # Only a coordinator that serves, and can save nothing, leaves so many. It has them too.
 MAX_WAITING = 200_000
@@ -35,6 +36,7 @@ class Outbox:
         """`send` returns once a report is saved, or raises ApiError. `end` sends one with no counts."""
         self._send, self._end = send, end
         self._unsaved: dict[str, tuple[Report, Bill]] = {}  # The latest of each request, by its serial.
+        self._since_s: dict[str, float] = {}  # When each of those first came, the oldest first.
         self._waiting: dict[str, None] = {}  # Those that are not being sent just now, the next first.
         self._sending: dict[str, asyncio.Task[bool]] = {}  # Each request's last, which waits its turn.
 
@@ -46,12 +48,24 @@ class Outbox:
     def put(self, report: Report, bill: Bill) -> asyncio.Task[bool]:
         serial = bill.label.serial
         self._unsaved[serial] = report, bill
+        self._since_s.setdefault(serial, time.monotonic())
         self._waiting.pop(serial, None)
         self._sending[serial] = asyncio.create_task(self._try(report, bill, self._sending.get(serial)))
         return self._sending[serial]
 
     async def run(self) -> None:
-        """For ever. While coordinators fail, only one report at a time asks again."""
+        """For ever."""
+        await asyncio.gather(self._keep_trying(), self._keep_agent_told())
+
+    async def _keep_agent_told(self) -> None:
+        """A total waits for this word, or names this front as a gap."""
+        while True:
+            now_s = time.monotonic()
+            tell_of_held_usage(now_s - next(iter(self._since_s.values()), now_s))
+            await asyncio.sleep(TELL_EVERY_S)
+
+    async def _keep_trying(self) -> None:
+        """While coordinators fail, only one report at a time asks again."""
         while True:
             await asyncio.sleep(RETRY_S)
             most = 1
@@ -82,7 +96,7 @@ class Outbox:
         if not is_saved and len(self._waiting) < MAX_WAITING:
             self._waiting[serial] = None
             return False
-        del self._unsaved[serial]
+        del self._unsaved[serial], self._since_s[serial]
         if report.summary:
             self._end(replace(report, line=None), bill)
         return is_saved

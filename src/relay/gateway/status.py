@@ -84,8 +84,6 @@ class Status(Struct, frozen=True):
     notices: list[str] = []  # What its operator should put right: keys, disks, paths and clocks.
     pools: list[PoolSummary] = []  # Those that it describes.
     all_pools: list[str] = []  # The ids of the cluster's.
-    hung_fronts: list[str] = []  # They fell silent with requests open, so they may hold usage.
-    seen_fronts: list[str] = []  # Since its coordinator started. Any other may have hung before that.
 
     def about_drafters(self) -> list[str]:
         """Those that the rings do use, which depends on their first stages' memory."""
@@ -112,6 +110,4 @@ def merged(parts: Sequence[Status]) -> Status:
         links=[link for part in parts for link in part.links],
         pools=pools,
         notices=[notice for part in parts for notice in part.notices],
-        hung_fronts=sorted({name for part in parts for name in part.hung_fronts}),
-        seen_fronts=sorted({name for part in parts for name in part.seen_fronts}),
     )

@@ -6,6 +6,7 @@ A line that cannot be written is lost: logging never raises.
 
 import asyncio
 import io
+import json
 import logging
 import os
 import queue
@@ -24,6 +25,7 @@ _CHATTY_LIBRARIES = ("httpx", "httpcore", "uvicorn", "numba")
 
 WATCHED, PULSE = "RELAY_WATCHED", b"next pulse within "
 USAGE_LOST = "usage lost"  # The event by which a coordinator or a front tells its agent so, as it exits.
+USAGE_HELD = "usage held"  # That by which a front's process keeps saying how long a report has been unsaved.
 STANDARD_ERROR = 2
 MAX_LOG_BYTES = 16 * 2**20  # A longer log is set aside, in place of the one before it.
 MAX_WAITING_WRITES = 256
@@ -87,9 +89,17 @@ def report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
 
 def pulse(next_within_s: float) -> None:
     """Tell the agent, if there is one, to end this process unless it is heard from again in this time."""
+    _tell_agent(PULSE + b"%g" % next_within_s)
+
+
+def tell_of_held_usage(held_s: float) -> None:
+    _tell_agent(json.dumps({"event": USAGE_HELD, "pid": os.getpid(), "held_s": held_s}).encode())
+
+
+def _tell_agent(line: bytes) -> None:
     if WATCHED in os.environ:
         with suppress(OSError):
-            os.write(sys.stderr.fileno(), PULSE + b"%g\n" % next_within_s)
+            os.write(sys.stderr.fileno(), line + b"\n")
 
 
 class LogFile:

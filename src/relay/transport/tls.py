@@ -27,10 +27,8 @@ from cryptography.x509.oid import NameOID
 
 from relay.system.disk import Watched
 from relay.system.names import Names
-from relay.transport import tcp
 
 LOOK_EVERY_S = 1.0
-PROBE_S = 4.0
 MAX_REMEMBERED_HOLDERS = 4096  # A control server asks at every call.
 WARN_EVERY = timedelta(hours=1)
 WARN_AT_SHARE = 0.9  # Of the life that a certificate came with. It should have been renewed long before.
@@ -128,19 +126,6 @@ class Credentials:
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.num_tickets = 0  # Every connection shows a certificate; none resumes a session.
         return self._show_certificate(context)
-
-    async def name_at(self, address: str) -> str | None:
-        """That of the node which answers there, if any does."""
-        with suppress(OSError, ValueError):
-            async with asyncio.timeout(PROBE_S):
-                sock = (await tcp.connect(address, None)).socket
-                _, link = await asyncio.open_connection(
-                    sock=sock, ssl=self.client_context(), server_hostname=""
-                )
-            tls = link.get_extra_info("ssl_object")
-            link.transport.abort()
-            return holder_of(tls.getpeercert(binary_form=True)).name
-        return None
 
     async def keep_fresh(self) -> None:
         """For ever: have new connections show each new certificate, and warn if one is overdue."""

@@ -342,7 +342,7 @@ async def disks(run: Run) -> None:
                 cluster.retire(sydney)
                 await asyncio.sleep(5)
                 run.saw("P81", "the other two mend the ring", await eventually(cluster.is_whole, 30))
-                await cluster.admin(melbourne, "remove", lost[0]["name"])
+                await cluster.admin(melbourne, "remove", lost[0]["name"], "--force")
                 fresh = cluster.add("sydney", "join", await cluster.admin(melbourne, "token", "--gateway"), "--gateway")
                 cluster.size += 2
                 lost.append({"name": "the new gateway", "url": fresh.url})  # Clients try it before it is up.

@@ -86,12 +86,12 @@ async def lost_gateways(run: Run) -> None:
                     await run.read_usage(cluster)
                     run.saw("P406", "`relay usage --strict` with a gateway down", await strict_status(), 1)
                     other = cluster.consoles()[0]
-                    await cluster.admin(other, "remove", victims[0]["name"])
+                    await cluster.admin(other, "remove", victims[0]["name"], "--force")
                     fresh = cluster.add(city, "join", await cluster.admin(other, "token", "--gateway"), "--gateway")
                     cluster.size += 2
                     victims.append({"name": "the new gateway", "url": fresh.url})  # Clients try it before it is up.
                 await run.read_usage(cluster)
-        run.saw("P406", "`relay usage --strict` with all of them replaced", await strict_status(), 0)
+        run.saw("P406", "`relay usage --strict` for the days of forced removals", await strict_status(), 1)
 
 
 def sized(tenant: str, output: int, **labels: object):

@@ -3,29 +3,25 @@
 import asyncio
 import time
 from collections.abc import Container, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
 from relay.agent.admin.commands import Commands
 from relay.agent.etcd.connection import EtcdConnection, pool_prefix, with_edition
 from relay.agent.etcd.in_use import EtcdInUse
-from relay.agent.etcd.rules import ELECTION_S
 from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.plan import Member, View
 from relay.cluster.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, machine_of
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Json, Snapshot, put
-from relay.control.membership import LEASE_S
 from relay.control.planner.resizing import can_do_without
 from relay.control.planner.settings import Settings
 from relay.gateway.errors import ApiError
-from relay.transport.tls import Credentials
 
 LIMIT_S = 600.0
 LOOK_EVERY_S = 0.25
-LAPSE_S = 2 * LEASE_S + ELECTION_S  # A new leader of etcd gives every lease its whole time again.
 REQUEST_LEASE_S = 30  # A node goes on draining once it has seen the request, so that need not last.
 
 
@@ -33,10 +29,9 @@ class Drains:
     """Every method raises ApiError."""
 
     def __init__(
-        self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse, own: Credentials, pools: PoolController
+        self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse, pools: PoolController
     ) -> None:
-        self._commands, self._gossiper, self._etcd, self._own = commands, gossiper, etcd, own
-        self._pools = pools
+        self._commands, self._gossiper, self._etcd, self._pools = commands, gossiper, etcd, pools
 
     async def begin(self, name: str) -> dict[str, Member]:
         """Asks the node to drain, if the cluster can do without it. Returns it, by its pools."""
@@ -71,28 +66,6 @@ class Drains:
                     etcd, asked_s = self._etcd.opened.connection, now_s
                     await etcd.ask("kv/txn", success=await _requests(etcd, members))
                 await asyncio.sleep(LOOK_EVERY_S)
-
-    async def has_a_coordinator(self, machine: str) -> bool:
-        """One that runs. etcd may have no quorum, or may hear of a coordinator that we cannot reach."""
-        name, address = machine + GATEWAY_SUFFIX, self._gossiper.roster.gateways[machine].coordinator
-        found, is_member = await asyncio.gather(self._own.name_at(address), self._outlasts_its_lease(name))
-        return found == name or is_member
-
-    async def _outlasts_its_lease(self, name: str) -> bool:
-        """Whether that node runs. One that has just stopped takes seconds. False if etcd cannot say."""
-        deadline_s = time.monotonic() + LAPSE_S
-        with suppress(EtcdError):
-            while await self._is_member(name):
-                if time.monotonic() > deadline_s:
-                    return True
-                await asyncio.sleep(LOOK_EVERY_S)
-        return False
-
-    async def _is_member(self, name: str) -> bool:
-        for pool in self._gossiper.roster.catalog.live:
-            if name in (await self._etcd.opened.connection.view(pool)).members:
-                return True
-        return False
 
     async def _is_busy(self, pool: str, member: Member) -> bool:
         is_live = pool in self._gossiper.roster.catalog.live

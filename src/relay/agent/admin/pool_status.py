@@ -8,16 +8,13 @@ from collections.abc import Callable
 from contextlib import suppress
 
 import httpx
-import msgspec
 from aiohttp import web
 
 from relay.agent.join.handler import NotYetError
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.cell_gateways import gateways_of
 from relay.cluster.joining.client import ControlServers, NoAnswerError
-from relay.cluster.roster import FRONT_SUFFIX
 from relay.gateway.own_key import OwnKey
-from relay.gateway.status import Status
 from relay.transport.http_client import AsyncClient
 
 TIMEOUT_S = 2.0
@@ -36,15 +33,6 @@ class PoolStatus:
             return web.Response(body=await ask(pool), content_type="application/json")
 
         return [web.get("/status", answer)]
-
-    async def linked_fronts(self) -> list[str]:
-        """Those that have a link to our coordinator, or may have hung with one. None, if it cannot say."""
-        with suppress(NotYetError, msgspec.DecodeError):
-            status = msgspec.json.decode(await self._ask_own_front(""), type=Status)
-            linked = [node.name for node in status.nodes if node.role == "front"]
-            unseen = {name + FRONT_SUFFIX for name in self._gossiper.roster.fronts} - {*status.seen_fronts}
-            return [*linked, *status.hung_fronts, *unseen]
-        return []
 
     async def _ask_its_gateways(self, pool: str) -> bytes:
         holders = gateways_of(self._gossiper.roster, pool)

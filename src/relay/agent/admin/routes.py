@@ -16,18 +16,18 @@ import msgspec
 from aiohttp import web
 
 from relay.accounts.limiter import Call, Limiter
-from relay.accounts.queries import RecordsQuery, UsageQuery
-from relay.agent.admin import removal
+from relay.accounts.queries import RecordsQuery, Totalling, UsageQuery
 from relay.agent.admin.commands import Commands
 from relay.agent.admin.config import Config
 from relay.agent.admin.draining import Drains
 from relay.agent.admin.models import Models
+from relay.agent.admin.removal import Removals
 from relay.agent.etcd.in_use import EtcdInUse
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accounts_child import AccountsChild
-from relay.agent.usage.front_removal import FrontStopper
+from relay.agent.usage.front_words import FrontWords
 from relay.cluster.keys import key_commands
 from relay.cluster.keys.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.cluster.keys.keyring import Keyring, digest_of, id_of, new_key
@@ -65,14 +65,15 @@ class AdminApi:
         accounts: AccountsChild,
         limiter: Limiter,
         pause: Callable[[], bool],
-        front_stopper: FrontStopper,
+        fronts: FrontWords,
     ) -> None:
         self._accounts, self._limiter, self._ask_to_pause = accounts, limiter, pause
         self._commands = Commands(folder, gossiper, etcd)
-        self._drains = Drains(self._commands, gossiper, etcd, folder.gateway, pool_controller)
+        self._drains = Drains(self._commands, gossiper, etcd, pool_controller)
         self._models = Models(gossiper, pool_controller, self._commands)
         self._config = Config(gossiper, self._models, pool_controller.files, self._commands)
-        self._gossiper, self._own_file, self.front_stopper = gossiper, own_file, front_stopper
+        self._gossiper, self._own_file, self.fronts = gossiper, own_file, fronts
+        self._removals = Removals(self._commands, gossiper, accounts, fronts)
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
     def routes(self, check_caller: Callable[[web.Request], Holder]) -> list[web.RouteDef]:
@@ -109,7 +110,7 @@ class AdminApi:
                 for name in ("usage_logs", "subtotals", "hand-over", "records")
             ),
             web.post("/pause", _handler(self._pause, check_caller)),
-            web.post("/pause-front", _handler(self._pause_front, check_caller)),
+            web.post("/fronts", _handler(self._fronts, check_caller)),
             web.post("/limits", _handler(self._limits, check_caller)),
         ]
 
@@ -128,15 +129,14 @@ class AdminApi:
         body = await _body(request, _Node)
         await self._drains.finish(body.node, await self._drains.begin(body.node))
         if body.node.endswith(GATEWAY_SUFFIX):
+            await self.fronts.gaps_of([machine_of(body.node)])  # Its front's last reports are on their way.
             await self._accounts.call("hand-over-of", machine_of(body.node))
         return body
 
     async def _remove(self, caller_of: Callable[[web.Request], Holder], request: web.Request) -> object:
         """Not under `/admin`, since it takes a gateway's certificate, and no key."""
         body, caller = await _body(request, _Removal), machine_of(caller_of(request).name)
-        guard = None if body.force else removal.UsageGuard(self._accounts, self._drains, self.front_stopper)
-        await removal.remove(self._commands, self._gossiper, body.node, caller, guard)
-        return body
+        return await self._removals.remove(body.node, caller, force=body.force)
 
     async def _list_config(self, _: web.Request) -> object:
         await self._commands.sync()
@@ -214,7 +214,7 @@ class AdminApi:
     async def _usage(self, name: str, request: web.Request) -> object:
         query = _query(request, UsageQuery)
         await self._commands.sync()
-        return await self._accounts.call(name, query)
+        return await self._accounts.call(name, Totalling(query, await self.fronts.every_gap()))
 
     async def _requests(self, request: web.Request) -> object:
         return await self._accounts.call("requests", _query(request, RecordsQuery))
@@ -226,8 +226,8 @@ class AdminApi:
     async def _pause(self, _: web.Request) -> object:
         return self._ask_to_pause()
 
-    async def _pause_front(self, request: web.Request) -> object:
-        return await self.front_stopper.ask((await _body(request, _Node)).node)
+    async def _fronts(self, request: web.Request) -> object:
+        return self.fronts.known(await _body(request, list[str]))
 
     async def _limits(self, request: web.Request) -> object:
         return self._limiter.hear(await _body(request, Call), time.monotonic())

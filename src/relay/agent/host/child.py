@@ -18,7 +18,7 @@ import psutil
 
 from relay.control.node_config import STAY
 from relay.placement.timing import HeartbeatTimer
-from relay.system.logs import PULSE, WATCHED, LogFile
+from relay.system.logs import PULSE, USAGE_HELD, WATCHED, LogFile
 from relay.system.processes import Process, ProcessGroup, describe_exit
 from relay.transport.backoff import Backoff
 
@@ -174,4 +174,5 @@ class _Output:
                 return False
             if isinstance(event := json.loads(line), dict):
                 self._on_event(event)
+                return event.get("event") != USAGE_HELD
         return True

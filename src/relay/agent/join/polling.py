@@ -10,17 +10,21 @@ import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 
+import msgspec
+
 from relay.agent.host.machine import Machine
 from relay.agent.host.status_printer import StatusPrinter
 from relay.agent.join import enrolment
 from relay.agent.join.handler import certificate_life
 from relay.agent.pools.following import Follower
 from relay.agent.roster.witness import Witness
+from relay.agent.usage.own_front import FrontWord
 from relay.agent.usage.pausing import Pause
 from relay.cluster.joining.client import NoAnswerError, UpdateSource
 from relay.cluster.joining.messages import POLL_HELD_S, ClusterUpdate
 from relay.cluster.protocols import EDITION
 from relay.cluster.roster import nodes_of
+from relay.errors import UserError
 from relay.transport.certificates import is_due
 
 EVERY_S = 0.5
@@ -43,9 +47,10 @@ class UpdatePoller:
         printer: StatusPrinter,
         lag_s: Callable[[], float],
         pause: Pause,
+        front_word: Callable[[], FrontWord],
     ) -> None:
         """`lag_s` says how far behind the others this machine's own gateway may be."""
-        self._lag_s, self._pause = lag_s, pause
+        self._lag_s, self._pause, self._front_word = lag_s, pause, front_word
         self._machine, self._follower, self._printer = machine, follower, printer
         self._credentials, self._is_gateway = machine.folder.worker, machine.identity.is_gateway
         self._witness, self._renewed_s = witness, -math.inf
@@ -71,10 +76,18 @@ class UpdatePoller:
                 pause_s = min(self._witness.pause_s(), POLL_HELD_S) if self._witness else EVERY_S
                 await asyncio.sleep(began_s + pause_s - time.monotonic())
 
+    async def give_last_word(self) -> None:
+        """A machine with only a front says that it has stopped, or totals would go on waiting for it."""
+        if self._machine.identity.is_front:
+            with suppress(NoAnswerError, UserError):
+                async with aclosing(UpdateSource(self._credentials, TIMEOUT_S)) as source:
+                    await self._ask(source)
+
     async def _ask(self, source: UpdateSource) -> tuple[str, ClusterUpdate]:
         """A machine with a front is not held, since what it prints depends on that front too."""
         addresses, hold_s = self._credentials.gateways(), 0 if self._machine.api else POLL_HELD_S
-        told = {"has_stopped": str(self._pause.has_stopped)} if self._machine.identity.is_front else {}
+        word = msgspec.json.encode(self._front_word()).decode()
+        told = {"front": word} if self._machine.identity.is_front else {}
         # A gateway's own control server comes first, and knows best whether that gateway serves.
         return await source.next(addresses[:1] if self._is_gateway else addresses, hold_s, **told)
 

@@ -1,21 +1,22 @@
 """What a gateway's accounts process does: it keeps usage logs, hands them over, and gives totals."""
 
 import asyncio
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from relay.accounts.queries import RecordsQuery, UsageQuery
 from relay.accounts.records import UNFINISHED, Part, RequestRecord, combined
-from relay.accounts.totals import Scope, UsageReport
+from relay.accounts.totals import Gap, Scope, UsageReport
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.totals import UNWRITTEN, UsageTotals, short_of_disk
-from relay.agent.usage.usage_log_copies import UsageLogCopies
+from relay.agent.usage.usage_log_copies import UsageLogCopies, Versions
 from relay.cluster.joining.client import NoAnswerError
 from relay.gateway.errors import ApiError
 
 ENDING_S = 0.3  # A request's record is written within this time of its reply.
-HAND_OVER_TRIES = 3  # A busy gateway may miss one call.
+HAND_OVER_TRIES, RETRY_S = 3, 0.3  # A busy gateway may miss one call.
 PAUSING_S = 60.0  # For a gateway's front and coordinator to stop.
 
 
@@ -34,16 +35,16 @@ class Accountant:
             for chore in (self.folder.run(), self.copies.run()):
                 group.create_task(chore)
 
-    async def usage(self, query: UsageQuery) -> UsageReport:
+    async def usage(self, query: UsageQuery, of_fronts: Sequence[Gap] = ()) -> UsageReport:
         scope = Scope(query.since.isoformat(), query.until.isoformat(), query.tenant, query.by_day)
-        return await self.totals.report(scope)
+        return await self.totals.report(scope, of_fronts)
 
     async def hand_over(self, machine: str) -> None:
         """Returns once another gateway has saved all the usage that this machine has or holds."""
         for _ in range(HAND_OVER_TRIES):
-            await asyncio.sleep(ENDING_S)
             if (why := await self._try_hand_over(machine)) is None:
                 return
+            await asyncio.sleep(RETRY_S)
         problem = f"the latest usage of {machine} is on no other gateway, and would be lost with it"
         raise ApiError(503, "not_confirmed", f"{problem}: {why}")
 
@@ -60,17 +61,20 @@ class Accountant:
         except NoAnswerError as error:
             return str(error)
 
-    async def take_over(self, machine: str) -> None:
-        """From a gateway that runs, before it is removed. Nothing that it says afterwards is believed."""
+    async def take_over(self, machine: str) -> Versions:
+        """From a gateway that runs, before it is removed. Returns the last versions that it had."""
         await self.hand_over(machine)  # Stopping it would lose what is only in its memory.
-        try:
+        with suppress(TimeoutError, NoAnswerError):
             async with asyncio.timeout(PAUSING_S):
-                while not await self._has_paused(machine):  # noqa: ASYNC110
-                    await asyncio.sleep(ENDING_S)
-        except TimeoutError:
-            problem = f"{machine} did not stop when asked, so its latest usage would be lost"
-            raise ApiError(503, "not_confirmed", f"{problem}; send it SIGTERM first") from None
-        await self.hand_over(machine)
+                while True:
+                    if await self._has_paused(machine):
+                        await self.hand_over(machine)
+                        last = await self.copies.usage_logs_at(machine)
+                        if await self._has_paused(machine):  # Otherwise that outlasted its pause.
+                            return last.versions
+                    await asyncio.sleep(RETRY_S)
+        problem = f"{machine} did not stop when asked, so its latest usage would be lost"
+        raise ApiError(503, "not_confirmed", f"{problem}; send it SIGTERM first")
 
     async def _has_paused(self, machine: str) -> bool:
         with suppress(NoAnswerError):

@@ -74,10 +74,3 @@ class AccountsChild:
         """Returns JSON. `body` may be JSON already, as `Raw`."""
         await self._tell_of_peers()
         return msgspec.Raw(await calls.call(self._queue, name, msgspec.json.encode(body)))
-
-    async def leave(self, warn: Callable[[str], None]) -> None:
-        """After SIGTERM. It is no failure if only this disk has some usage, as when all gateways stop."""
-        try:
-            await self.call("hand-over-of", self._gossiper.name)
-        except ApiError as error:
-            warn(f"Keep this machine's disk, since {error}")

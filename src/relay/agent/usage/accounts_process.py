@@ -11,7 +11,8 @@ from typing import Any
 import msgspec
 
 from relay.accounts.pages import UsageLogs
-from relay.accounts.queries import RecordsQuery, SubtotalQuery, UsageQuery
+from relay.accounts.queries import RecordsQuery, SubtotalQuery, Totalling
+from relay.accounts.totals import UsageReport
 from relay.agent.usage import calls
 from relay.agent.usage.accountant import Accountant
 from relay.agent.usage.other_gateways import OtherGateways, Peers
@@ -36,8 +37,9 @@ class AccountsProcess:
         self._routes: dict[str, Route] = {
             # For the agent and its operator.
             "peers": (Peers, self._hear_of_peers),
-            "usage": (UsageQuery, self._usage),
-            "usage/report": (UsageQuery, accountant.usage),
+            "usage": (Totalling, self._usage),
+            "usage/report": (Totalling, self._report),
+            "gaps-without": (str, accountant.totals.gaps_without),
             "requests": (RecordsQuery, accountant.records),
             "hand-over-of": (str, accountant.hand_over),
             "take-over": (str, accountant.take_over),
@@ -76,8 +78,11 @@ class AccountsProcess:
         self._peers = peers
         self._knows_peers.set()
 
-    async def _usage(self, query: UsageQuery) -> object:
-        return (await self._accountant.usage(query)).usage
+    async def _report(self, asked: Totalling) -> UsageReport:
+        return await self._accountant.usage(asked.query, asked.gaps)
+
+    async def _usage(self, asked: Totalling) -> object:
+        return (await self._report(asked)).usage
 
     async def _hand_over(self, _: object) -> str:
         return await self._accountant.copies.hand_over(self._name) or ""

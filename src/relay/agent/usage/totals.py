@@ -4,13 +4,14 @@ What must always hold: a total is whole, or names what it lacks.
 """
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
 
 from relay.accounts.database import Database, damage_notice, those_set_aside
+from relay.accounts.gaps import SILENT, given_up, lacking
 from relay.accounts.holders import covers, holders_of, newest, owner_of
 from relay.accounts.pages import UsageLogs
 from relay.accounts.queries import SubtotalQuery
@@ -18,6 +19,7 @@ from relay.accounts.totals import IMPORTED_USAGE_LOG, Gap, Scope, Subtotal, Usag
 from relay.agent.usage.accounts_folder import AccountsFolder
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.usage_log_copies import UsageLogCopies, Versions
+from relay.cluster.roster import Roster
 from relay.gateway.errors import ApiError
 from relay.migrations.accounts.totals import ImportedUsage
 
@@ -25,7 +27,6 @@ TRIES = 4  # A gateway may be lost, or drop a copy, between two of our calls.
 ON_ITS_WAY_S = 0.3  # What a coordinator cannot write, it gives to another gateway within this time.
 COPYING_S = 3.0
 
-SILENT = "it does not answer, so what no other gateway has a copy of is missing until it is back"
 UNWRITTEN = "it holds usage in memory that no disk has taken; make room on its disk"
 APART = "it has usage from before an upgrade, and could not give that to the gateway that has the rest"
 
@@ -39,15 +40,24 @@ class UsageTotals:
         # Threads that go through rows hand each other the GIL at every one, which doubles their work.
         self._adding = asyncio.Lock()
 
-    async def report(self, scope: Scope) -> UsageReport:
+    async def report(self, scope: Scope, of_fronts: Sequence[Gap]) -> UsageReport:
         """With all that the gateways which answer have saved by now."""
         subtotals, gaps = await self._collect(scope)
         damaged = await asyncio.to_thread(those_set_aside, self._folder.path)
         gaps += [Gap(self._others.own_name, damage_notice(each)) for each in damaged]
-        names = tuple(sorted({each.gateway for each in gaps}))
+        gaps += [*of_fronts, *given_up(self._others.roster)]
+        gaps = [each for each in gaps if each.concerns(scope.since, scope.until)]
         async with self._adding:
             found = await asyncio.to_thread(total, subtotals, scope)
-        return UsageReport([replace(each, may_lack=names) for each in found], gaps)
+        return UsageReport([replace(each, may_lack=_named_for(each.day, gaps)) for each in found], gaps)
+
+    async def gaps_without(self, machine: str) -> list[Gap]:
+        """Those that the gateways' answers show, if that machine is left out."""
+        roster, usage_logs = self._others.roster, await self.survey()
+        usage_logs.pop(machine, None)
+        return [
+            each for each in _gaps_in(usage_logs, roster) if (each.gateway, each.reason) != (machine, SILENT)
+        ]
 
     async def subtotals(self, query: SubtotalQuery) -> list[Subtotal]:
         """Of our own copies. What is shown is copied first, so that no total falls if this disk is lost."""
@@ -84,6 +94,7 @@ class UsageTotals:
     async def _collect(self, scope: Scope) -> tuple[list[Subtotal], list[Gap]]:
         failed: set[str] = set()
         for turn in range(TRIES):
+            roster = self._others.roster  # First, so that no version in it is later than the answers.
             usage_logs = {name: each for name, each in (await self.survey()).items() if name not in failed}
             held = {name: each.versions for name, each in usage_logs.items()}
             shares, apart = self._share_out(held)
@@ -93,10 +104,8 @@ class UsageTotals:
             replies, failures = await call_each(shares, partial(self._subtotals_at, shares, scope))
             subtotals = [each for reply in replies.values() for each in reply]
             if covers(newest([each.versions for each in subtotals]), newest(shares.values())):
-                silent = sorted(self._others.roster.current_gateways.keys() - usage_logs.keys())
-                gaps = [Gap(name, SILENT) for name in silent]
-                gaps += [Gap(name, UNWRITTEN, is_certain=True) for name in short_of_disk(usage_logs)]
-                return subtotals, gaps + [Gap(name, APART, is_certain=True) for name in apart]
+                left_out = [Gap(name, APART, is_certain=True) for name in apart]
+                return subtotals, _gaps_in(usage_logs, roster) + left_out
             failed.update(failures)
         raise ApiError(503, "not_confirmed", "gateways were lost while usage was being added up; try again")
 
@@ -125,6 +134,18 @@ class UsageTotals:
         if name == self._others.own_name:
             return await self.subtotals(query)
         return await self._others.ask_patiently(name, "subtotals", list[Subtotal], query)
+
+
+def _gaps_in(usage_logs: Mapping[str, UsageLogs], roster: Roster) -> list[Gap]:
+    return [
+        *(Gap(name, SILENT) for name in sorted(roster.current_gateways.keys() - usage_logs.keys())),
+        *(Gap(name, UNWRITTEN, is_certain=True) for name in short_of_disk(usage_logs)),
+        *lacking(roster, newest([each.versions for each in usage_logs.values()])),
+    ]
+
+
+def _named_for(day: str | None, gaps: Sequence[Gap]) -> tuple[str, ...]:
+    return tuple(sorted({each.gateway for each in gaps if day is None or each.concerns(day, day)}))
 
 
 def _imported_in(versions: Versions) -> dict[str, int]:

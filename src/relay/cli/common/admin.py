@@ -63,8 +63,9 @@ class Cluster:
         return _send(method, control_servers, path, content, {}, folder.gateway.control_server_context())
 
 
-def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) -> None:
-    """Returns only once that is confirmed. Otherwise it raises UserError."""
+def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) -> list[str]:
+    """Returns only once that is confirmed, with the usage that it gave up. Otherwise it raises UserError."""
+    from relay.accounts.totals import Gap
     from relay.agent.host.state_folder import gateways_folder
     from relay.cluster.roster import Roster, machine_of
 
@@ -77,6 +78,7 @@ def remove_machine(state_dir: Path | None, node: str, *, force: bool = False) ->
     response = _send("POST", urls, "/remove", body, {}, folder.gateway.control_server_context())
     if not response.is_success:
         raise _refusal_in(response)
+    return list(map(str, msgspec.json.decode(response.content, type=list[Gap])))
 
 
 def _admin_header() -> dict[str, str]:
