@@ -491,7 +491,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S306](s306-costs-with-no-bound.md) | A front, a schema or a large body could cost more than its bound | mended |  |
 | [S410](s410-old-copies-bring-keys-back.md) | A key that was deleted under 0.3 or 0.4 can come back from a copy of that time | a limit |  |
 | [S411](s411-out-of-reach-of-every-witness.md) | A gateway that reaches no machine which knows of a revocation or a removal goes on without it | a limit |  |
-| [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | a limit |  |
+| [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | open |  |
 | [S413](s413-short-keys-can-be-guessed.md) | A short imported key can be found from its digest | mended |  |
 | [S378](s378-another-port-dropped-the-keys.md) | `relay serve` with another `--port` served anyone | mended |  |
 | [S460](s460-own-key-goes-to-any-listener.md) | The local operator's key goes to whatever listens on the port | mended |  |

@@ -9,12 +9,14 @@ import signal
 import time
 
 from clusters import Unequal, Up, coordinator_of, eventually
-from replies import WITH_IDS, readings
+from replies import CHAT, WITH_IDS, readings
 from run import PATIENCE_S, TOY, Run, attempt, may_need_fingerprint, resumption
+from tokenizers import Tokenizer
 from workload import excerpt, plain, rich
 
 ANSWERS = 24
 CACHE_TOKENS = 8192
+CALL_MARK, TOKENIZER = "<tool_call>", Tokenizer.from_file(str(TOY / "tokenizer.json"))
 
 
 def resumable(rng: random.Random) -> dict:
@@ -51,19 +53,16 @@ async def resume_on_each_gateway(run: Run, up: Up, what: str, request: dict, who
 
 
 def check_tokens_alone(run: Run, request: dict, whole: dict, part: dict, rest: dict) -> None:
-    """It must be refused if its client has a part of a call. Otherwise it may be refused only if the answer has a
-    call, which can begin before its client sees it."""
+    """It must be refused if its client has a part of a call, and may be only if a call has begun among its tokens."""
     *_, had = readings(request | {"attempts": [part]})
-    *_, unbroken = readings(request | {"attempts": [whole]})
     is_refused = rest["status"] == 400 and "system_fingerprint" in rest["data"][0][1]
     joins = rest["status"] == 200 and held(request, part, rest) == held(request, whole)
-    if "tools" not in request["body"]:
-        run.saw("P26", "the status of tokens alone, and whether they join up", [rest["status"], joins], [200, True])
-    elif had.choices[0].calls:
+    if had.choices[0].calls:
         run.saw("P26", "tokens alone are refused where they do not say enough", is_refused)
+    elif CALL_MARK in TOKENIZER.decode(had.choices[0].tokens):  # A call can begin before its client sees it.
+        run.saw("P26", "tokens alone join up or are refused, once a call has begun", joins or is_refused)
     else:
-        may_be_in_a_call = bool(unbroken.choices[0].calls) or unbroken.choices[0].finish == "length"
-        run.saw("P26", "tokens alone join up, unless a call has begun", joins or (is_refused and may_be_in_a_call))
+        run.saw("P26", "the status of tokens alone, and whether they join up", [rest["status"], joins], [200, True])
 
 
 def lengthen_the_context(run: Run) -> None:
@@ -79,6 +78,11 @@ async def resumes(run: Run) -> None:
         asked = await asyncio.gather(*(run.ask(up, resumable(run.rng), retries=False) for _ in range(ANSWERS)))
         made = [await resume_on_each_gateway(run, up, "a resume", each, *each["attempts"]) for each in asked]
         run.saw("", "most answers were resumed", sum(made) > ANSWERS)
+        while "tools" not in (optional := resumable(run.rng))["body"] or optional["path"] != CHAT:
+            pass
+        optional["body"]["tool_choice"], what = "auto", "a resume of prose, with a tool on offer"
+        whole = await send(up, optional, up.urls[0])
+        run.saw("", what, await resume_on_each_gateway(run, up, what, optional, whole))
         # It is kept out of the record, since the server that gives the true replies would not cut it.
         too_long = [run.rng.randrange(1, 4000) for _ in range(CACHE_TOKENS)]
         cut = plain(run.rng, prompt=too_long, max_tokens=40, truncate_prompt_tokens=-1, speculation="off")
