@@ -264,6 +264,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [`relay up` runs the real agents](up-runs-the-agents.md). Tests and benchmarks now pass through the registrar and the
   guard, as users do.
 - [Quick CI](quick-ci.md). The simulator's tests run on every core at the lowest priority, in the time that real clusters leave.
+- [A sound commit must pass CI](steady-ci.md). Real clusters run before the simulator, and a failed run ends with their logs.
 - [Why a stage grows after its cache is full](stage-memory-drift.md). Two indexes are still growing, and both stop. We found no leak.
 
 ## Behind the manual

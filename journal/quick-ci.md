@@ -1,5 +1,7 @@
 # Quick CI
 
+
+**[A later entry](steady-ci.md) runs the real clusters by themselves.**
 The tests run in lanes, on every core. Those that no real timer can fail run at the lowest priority, in the time that
 clusters leave. No test was dropped, and no limit, workload or seed changed. The code is `tests/support/lanes.py`.
 
