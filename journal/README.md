@@ -239,6 +239,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   draft better.
 - [A recognizer of JSON, in place of masks](recognizer.md). The model's own draw stands while its text can still become valid, so a
   schema never turns a valid answer into another.
+- [Marks are tokens](marks-are-tokens.md). A tag that ordinary tokens spell is text, if the model has a token for it.
 - [Guided JSON decides by position](guided-by-position.md). A call, and a string or number that has begun, is the model's own or the request fails.
 - [What deciding by position costs](guided-rates.md). SmolLM2-360M succeeds about 0.95 as often under `parse`, and 0.3 as often in forced calls.
 - [Tokens on trial in the ring](trials.md). The first stage holds them back, and a dropped trial starts the sequence again. Drafts lose
@@ -264,6 +265,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [`relay up` runs the real agents](up-runs-the-agents.md). Tests and benchmarks now pass through the registrar and the
   guard, as users do.
 - [Quick CI](quick-ci.md). The simulator's tests run on every core at the lowest priority, in the time that real clusters leave.
+- [A sound commit must pass CI](steady-ci.md). Real clusters run before the simulator, and a failed run ends with their logs.
 - [Why a stage grows after its cache is full](stage-memory-drift.md). Two indexes are still growing, and both stop. We found no leak.
 
 ## Behind the manual

@@ -172,7 +172,8 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
 | [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | mended |  |
 | [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
-| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes is a call | a limit |  |
+| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes was a call | mended |  |
+| [W3011](w3011-thought-ended-at-a-mention.md) | A thought that mentioned `</think>` ended there | mended |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | a limit |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | mended |  |
 | [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | mended |  |
@@ -215,7 +216,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W684](w684-new-model-behind-an-old-link.md) | A new model was taken for a known one, if a link that had been served now led to it | mended |  |
 | [W686](w686-flag-dropped-with-damaged-weights.md) | While MODEL's weights were damaged, a changed flag was dropped and not named | mended |  |
 | [W700](w700-a-slow-arbiter-was-taken-for-lost.md) | On busy machines a tenant had three times its streams, with no gateway lost | mended | yes |
-| [W720](w720-own-value-was-lengthened.md) | A model's own `"delete"` became the listed `"delete_all"` | mended |  |
+| [W720](w720-own-value-was-lengthened.md) | A model's own `"delete"` became the listed `"delete_all"` unreported. Since 0.7 it may again, and `steered` says so | mended |  |
 | [W760](w760-quote-and-line-break-cut-a-file.md) | A bare quote and then a raw line break cut a guided file | mended | yes |
 | [W761](w761-broken-escape-changed-text.md) | A broken `\u` changed free text | mended |  |
 | [W762](w762-number-cut-at-a-comma.md) | A number was cut at a comma or a leading zero | mended | yes |
@@ -491,7 +492,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S306](s306-costs-with-no-bound.md) | A front, a schema or a large body could cost more than its bound | mended |  |
 | [S410](s410-old-copies-bring-keys-back.md) | A key that was deleted under 0.3 or 0.4 can come back from a copy of that time | a limit |  |
 | [S411](s411-out-of-reach-of-every-witness.md) | A gateway that reaches no machine which knows of a revocation or a removal goes on without it | a limit |  |
-| [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | a limit |  |
+| [S412](s412-half-written-at-the-start.md) | A keys file that is half written as its gateway starts gives a key half of its tenant's name | open |  |
 | [S413](s413-short-keys-can-be-guessed.md) | A short imported key can be found from its digest | mended |  |
 | [S378](s378-another-port-dropped-the-keys.md) | `relay serve` with another `--port` served anyone | mended |  |
 | [S460](s460-own-key-goes-to-any-listener.md) | The local operator's key goes to whatever listens on the port | mended |  |
@@ -646,3 +647,4 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S3040](s3040-a-removal-had-one-road.md) | A removed front was still served by a gateway whose agent hung, or whose disk had no inodes | mended |  |
 | [S3041](s3041-a-removed-machine-stopped-repairs.md) | A removed machine could stop all repairs | mended |  |
 | [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended |  |
+| [H3200](h3200-ctrl-c-left-a-lock-held.md) | Ctrl-C could hang `relay up`, or go unheeded | mended |  |
