@@ -1,4 +1,4 @@
-"""A total and a removal account for each machine by what it has said, and name the rest (P113, P402, P411)."""
+"""A total and a removal account for each machine by what it has said, and name the rest (P402, P411)."""
 
 import asyncio
 from datetime import UTC, date, datetime
