@@ -214,6 +214,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [50,000 streams on 28 gateways](fifty-thousand-streams.md). A coordinator takes a few starts in each pass, so that lateness does not spread. The gateways are full at 46,000.
 - [Accounts have a process of their own](accounts-process.md). The agent passes pages and totals on as bytes. Also: why leases lapsed in `churn`, and why agents grew.
 - [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster.
+- [Statements of usage](usage-statements.md). Only a machine's own word accounts for it, and all else is a named gap.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
   opens no port.
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's

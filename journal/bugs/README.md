@@ -70,6 +70,8 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L1460](l1460-long-hung-front-was-removed.md) | A front that had hung for ten seconds was removed without `--force` | mended | yes |
 | [L1500](l1500-one-force-removed-three-holders.md) | After one removal by force, the last copies of some usage were removed with no warning | mended |  |
 | [L1760](l1760-restarted-coordinator-forgot-a-hung-front.md) | A coordinator that restarted forgot a hung front | mended |  |
+| [L3000](l3000-cut-off-gateway-was-removed.md) | `relay remove` of a gateway that was cut off lost its usage in silence | mended |  |
+| [L3001](l3001-history-was-lost-before-it-was-copied.md) | Usage that was on no gateway that was left went unnamed | mended |  |
 | [L3002](l3002-restored-folder-was-not-synced.md) | A power cut soon after a restore emptied the state folder | mended |  |
 | [L3003](l3003-usage-was-confirmed-before-its-sync.md) | Usage was confirmed before it was synced | mended |  |
 | [L3004](l3004-old-accounts-on-a-full-disk.md) | Old accounts on a full disk started unconverted, and nothing was saved | mended |  |
@@ -245,6 +247,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
+| [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended |  |
 | [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |

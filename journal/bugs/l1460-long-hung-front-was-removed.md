@@ -15,6 +15,8 @@ The fix of [L1052](l1052-removed-front-loses-its-last-usage.md) took a front wit
 
 A core remembers each front whose link it dropped for silence while requests were open on it, until that front is back. Its status has them as `hung_fronts`, and a removal treats them as linked.
 
+Since 0.8, [statements](../usage-statements.md) do this instead.
+
 ## Test
 
 `test_a_front_that_hangs_in_a_request_is_not_taken_for_gone_once_its_links_are_dropped` in `tests/agent/test_keeping_usage.py`.

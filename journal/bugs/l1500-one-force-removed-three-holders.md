@@ -17,6 +17,8 @@ A forced removal that may lose usage notes in the roster which others were down 
 
 Counting every removed gateway needs no note, but after any two removals each dead gateway would take `--force` for ever.
 
+Since 0.8, [statements](../usage-statements.md) do this instead.
+
 ## Test
 
 `tests/agent/test_removal_guard.py`.

@@ -14,6 +14,8 @@ The fix of [L1460](l1460-long-hung-front-was-removed.md) kept the hung fronts in
 
 A coordinator vouches only for fronts that it has seen, which its status has as `seen_fronts`. A removal treats any other as hung.
 
+Since 0.8, [statements](../usage-statements.md) do this instead.
+
 ## Test
 
 `test_a_front_that_hung_before_its_coordinator_started_again_is_not_taken_for_gone` in `tests/agent/test_keeping_usage.py`.

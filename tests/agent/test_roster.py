@@ -11,7 +11,7 @@ from relay.agent.host.state_folder import StateFolder
 from relay.agent.roster.witness import EVERY_S, MAX_PAUSE_S, Witness
 from relay.cluster.catching_up import LISTENING, LONG_PATIENCE_ROUNDS, PATIENCE_ROUNDS, UNACCOMPANIED, CatchUp
 from relay.cluster.joining.messages import ClusterUpdate, Encrypted
-from relay.cluster.roster import EtcdChoice, Gateway, Roster
+from relay.cluster.roster import EtcdChoice, Gateway, Roster, Statement, Written
 from relay.migrations.roster import successors_in
 
 words, stamps = st.sampled_from("abc"), st.integers(0, 2)
@@ -24,7 +24,10 @@ rosters = st.builds(
     stamps,
     st.booleans(),
     successors=st.dictionaries(words, st.builds(Gateway, stamps, words, words)),
-    lost_together=st.frozensets(st.tuples(words, words, stamps)),
+    statements=st.dictionaries(words, st.builds(Statement, stamps, words, st.booleans(), stamps)),
+    usage_logs=st.dictionaries(words, st.builds(Written, stamps, words, words)),
+    removed_on=st.dictionaries(words, words),
+    restored=st.frozensets(st.tuples(words, words, words)),
 )
 
 
