@@ -17,6 +17,7 @@ import pytest
 
 from relay.accounts.database import FILE, Database, sync
 from relay.errors import UserError
+from relay.gateway.errors import ApiError
 from relay.migrations.accounts.folder import migrate_accounts
 from tests.agent.disks import Disk
 from tests.agent.disks import disk as disk
@@ -160,3 +161,19 @@ def test_old_accounts_that_a_full_disk_cannot_open_stop_the_start_until_there_is
     migrate_accounts(folder)
     with closing(Database(folder)) as database:
         assert total(database).requests == 14
+
+
+def test_accounts_that_are_damaged_on_a_full_disk_are_restored_from_their_spare_once_there_is_room(disk):
+    async def story() -> None:
+        (agents := Agents(disk.path, ["only"])).serve("only", "request")
+        await (folder := agents.of["only"].folder).close()
+        with (folder.path / FILE).open("r+b") as file:
+            file.write(b"rubbish" * 100)
+        disk.fill()
+        with pytest.raises(ApiError, match="make room"):
+            await folder.use(Database.versions)
+
+        disk.make_room()
+        assert await agents.requests_by("only") == 1
+
+    asyncio.run(story())

@@ -2,6 +2,7 @@
 
 import shutil
 import sqlite3
+from collections import defaultdict
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -73,18 +74,25 @@ def test_the_accounts_of_0_5_open_with_the_same_totals_and_records(tmp_path, ope
 
 
 @pytest.mark.parametrize("kept", [[FILE, SPARE_FILE], [FILE], [SPARE_FILE]], ids=" ".join)
-def test_any_copies_of_any_ages_add_up_as_they_did_on_0_6(tmp_path, totals, opened, kept):
+def test_any_copies_of_any_ages_add_up_as_they_could_on_0_6_and_alike_in_any_order(
+    tmp_path, totals, opened, kept
+):
     for file in tmp_path.glob("day-*/*"):
         if file.name not in kept:
             file.unlink()
     migrated = {name: opened(name) for name in totals[FILE] if " " not in name}
 
-    for number, (names, expected) in enumerate(totals[kept[0]].items()):
+    of_0_6, found = defaultdict(list), {}
+    for names, total_of_0_6 in totals[kept[0]].items():
+        of_0_6[frozenset(names.split())].append(total_of_0_6)
+
+    for number, names in enumerate(totals[kept[0]]):
         merged = opened(f"merged-{number}")
         for name in names.split():
             copy_all(migrated[name], merged)
         merged.check()
-        assert usage(merged, by_day=True) == expected, names
+        folders, now = frozenset(names.split()), usage(merged, by_day=True)
+        assert now == found.setdefault(folders, now) and now in of_0_6[folders], names
 
 
 def test_a_usage_log_of_many_pages_is_converted_whole(tmp_path, shown, opened, monkeypatch):

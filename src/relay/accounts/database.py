@@ -199,8 +199,9 @@ class Database:
         return Subtotal(versions, list(sums.items()), lines)
 
     def imported_rows(self) -> Iterator[tuple[str, Entry]]:
-        """Each with its usage log."""
-        rows = schema.read(self._sql, "counts", name_begins(IMPORTED_ROW))
+        """Each with its usage log, in the order of their names and headings."""
+        in_order = f"{name_begins(IMPORTED_ROW)} ORDER BY name, day, tenant, model"
+        rows = schema.read(self._sql, "counts", in_order)
         return ((columns[0], schema.entry_of(columns)) for columns in rows)
 
     def check(self) -> None:

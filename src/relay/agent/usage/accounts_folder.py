@@ -129,14 +129,13 @@ class AccountsFolder:
 
     def _restore(self) -> None:
         self._is_sound, self._repairs = False, self._repairs + 1
-        damaged = set_aside(self.path)
-        self.path.mkdir(0o700, exist_ok=True)
-        with suppress(FileNotFoundError):
-            (self.path / SPARE_FILE).hardlink_to(damaged / SPARE_FILE)
-        self._unfilled = damaged
-        self._refill(damaged)
+        self._unfilled = set_aside(self.path)
+        self._refill(self._unfilled)
 
     def _refill(self, damaged: Path) -> None:
+        self.path.mkdir(0o700, exist_ok=True)
+        with suppress(FileNotFoundError, FileExistsError):
+            (self.path / SPARE_FILE).hardlink_to(damaged / SPARE_FILE)
         with closing(Database(self.path)) as database:
             database.merge(self._spare.pages())
             database.salvage_records(damaged)

@@ -3,8 +3,10 @@
 What must always hold: the old spare is replaced only once the file has all that it had.
 """
 
+import hashlib
+import secrets
 import sqlite3
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
@@ -19,9 +21,11 @@ from relay.accounts.spare import SPARE_FILE, Spare, packed_pages
 from relay.accounts.totals import Counts, Heading
 from relay.errors import UserError
 from relay.migrations.accounts.rows import Detail, OldRow
-from relay.migrations.accounts.usage_logs import OldEntry, OldPage, pages_of
+from relay.migrations.accounts.usage_logs import OldEntry, OldPage, pages_of, tags_in
 
 _CHECKSUMMED = "books", "counts", "plain"  # Relay 0.5 had no checksums, and no third table.
+_OLD_LINES = "SELECT line, version FROM old_counts WHERE book = ? ORDER BY line, version"
+_TAG_BYTES = 8
 _decode_detail = msgspec.msgpack.Decoder(Detail).decode
 
 
@@ -48,9 +52,9 @@ def _migrate(folder: Path) -> None:
                 sql.execute(f"PRAGMA {setting}")
             sql.execute("BEGIN IMMEDIATE")
             _rewrite(sql)
-    if any(_old_spare(folder)):  # In a backup, it may have more than the file.
+    if any(_old_spare(folder, {})):  # In a backup, it may have more than the file.
         with closing(Database(folder)) as database:
-            database.merge(_old_spare(folder))
+            database.merge(_old_spare(folder, tags_in(database.versions())))
             Spare(folder).follow(database)
 
 
@@ -76,12 +80,20 @@ def _restore(folder: Path) -> None:
         database.salvage_records(damaged)
 
 
-def _old_spare(folder: Path) -> Iterator[Page]:
-    """Up to any damage. A spare of today's gives none."""
+def _old_spare(folder: Path, tags: Mapping[str, str]) -> Iterator[Page]:
+    """Up to any damage. A spare of today's gives none. It extends the file's copies, which have these tags."""
+    own_tag = secrets.token_hex(_TAG_BYTES)
     with suppress(msgspec.DecodeError):
         for packed, _ in packed_pages(folder / SPARE_FILE):
             old = msgspec.msgpack.decode(packed, type=OldPage)
-            yield from pages_of(old.usage_log, old.after, old.version, old.detailed, old.entries)
+            yield from pages_of(
+                old.usage_log,
+                tags.get(old.usage_log, own_tag),
+                old.after,
+                old.version,
+                old.detailed,
+                old.entries,
+            )
 
 
 def _rewrite(sql: sqlite3.Connection) -> None:
@@ -100,15 +112,24 @@ def _rewrite(sql: sqlite3.Connection) -> None:
     sql.execute("CREATE INDEX old_by_book ON old_counts (book)")
     schema.create(sql)
     for usage_log, version in versions.items():
+        tag = _tag_of(sql.execute(_OLD_LINES, [usage_log]))
         rows, is_read = sql.execute("SELECT * FROM old_counts WHERE book = ?", [usage_log]), False
         while not is_read:
             entries = list(map(_entry_of, rows.fetchmany(PAGE_ROWS)))
-            for page in pages_of(usage_log, 0, version, plain_after.get(usage_log, version), entries):
+            for page in pages_of(usage_log, tag, 0, version, plain_after.get(usage_log, version), entries):
                 columns = (schema.columns_of(page.usage_log, entry) for entry in page.entries)
                 schema.put(sql, "counts", columns)
                 schema.put(sql, "books", [(page.usage_log, page.version)])
             is_read = len(entries) < PAGE_ROWS
     sql.execute("DROP TABLE old_counts")
+
+
+def _tag_of(lines: Iterable[tuple[str, int]]) -> str:
+    """Copies with the same lines get the same, so that only one of them is kept."""
+    digest = hashlib.blake2b(digest_size=_TAG_BYTES)
+    for line in lines:
+        digest.update(msgspec.msgpack.encode(line))
+    return digest.hexdigest()
 
 
 def _entry_of(columns: tuple[Any, ...]) -> OldEntry:

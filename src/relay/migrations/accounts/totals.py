@@ -1,4 +1,4 @@
-"""What the imported usage logs add up to: the totals that Relay 0.6 would show from the same copies."""
+"""What the imported usage logs add up to: what Relay 0.6 would show with the lines of all the copies."""
 
 from threading import Lock
 from typing import NamedTuple
@@ -10,7 +10,7 @@ from relay.migrations.accounts.attempts import serial_of
 from relay.migrations.accounts.closings import with_closings
 from relay.migrations.accounts.rows import OLD_LINES, STUBS, Ending, OldRow
 from relay.migrations.accounts.stubs import forgotten
-from relay.migrations.accounts.usage_logs import is_superseded, old_row_in
+from relay.migrations.accounts.usage_logs import old_row_in, rows_of_the_union
 
 
 class ImportedUsage:
@@ -48,9 +48,7 @@ class _Summed(NamedTuple):
 
 def _of_lines(database: Database, versions: dict[str, int]) -> dict[Heading, Counts]:
     closings, stubs, lines, summed = list[OldRow](), list[OldRow](), list[OldRow](), list[_Summed]()
-    for usage_log, (written, row) in database.imported_rows():
-        if is_superseded(usage_log, written, versions):
-            continue
+    for row in rows_of_the_union(database.imported_rows(), versions):
         old = old_row_in(row.imported)
         if old.line == OLD_LINES:
             closings.append(old)
