@@ -7,7 +7,6 @@ The converter knows no tokenizer this small, so it is given a made-up one, and i
 """
 
 import json
-import shutil
 import subprocess
 import sys
 import tempfile
@@ -21,7 +20,6 @@ import torch
 from safetensors.torch import load_file, save_file
 
 from experiments.large_models.compare import is_healthy
-from relay.model.checkpoint import TOY
 from relay.system.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from tests.model.checkpoints import (
     CONFIGS,
@@ -49,16 +47,15 @@ SMALL = {
 CONVERT = f"""
 import runpy, sys
 sys.path.insert(0, "gguf-py")
-from conversion import deepseek, gemma, glm, gpt_oss, llama, minimax, qwen
+from conversion import deepseek, glm, gpt_oss, llama, minimax, qwen
 def set_vocab(self):
     self.gguf_writer.add_tokenizer_model("llama")
     self.gguf_writer.add_token_list([f"t{{token}}" for token in range({VOCABULARY})])
     self.gguf_writer.add_token_types([1] * {VOCABULARY})
 for model in (qwen.Qwen3NextModel, gpt_oss.GptOssModel, glm.Glm4MoeModel):
     model.set_vocab = set_vocab
-llama.LlamaModel.set_vocab = gemma.Gemma4Model.set_vocab = set_vocab
+llama.LlamaModel.set_vocab = set_vocab
 minimax.MiniMaxM2Model.set_vocab = deepseek.DeepseekV2Model.set_vocab = set_vocab
-deepseek.DeepseekV32Model.set_vocab = glm.GlmMoeDsaModel.set_vocab = set_vocab
 runpy.run_path("convert_hf_to_gguf.py", run_name="__main__")
 """
 
@@ -82,10 +79,9 @@ def save_as_published(name: str, folder: Path) -> None:
     # llama.cpp truncates YaRN's bounds whatever the file says. `transformers` tests the other way.
     own: dict[str, Any] = {"gpt_oss": {"rope_parameters": YARN | {"truncate": True}}}.get(name, {})
     own |= {"n_routed_experts": 8} if "n_routed_experts" in CONFIGS[name][1] else {}
-    own |= {"num_attention_heads": 4} if name in ("mixtral", "smollm3") else {}
+    own |= {"num_attention_heads": 4} if name == "smollm3" else {}
     model = random_model(name, hidden_size=32, intermediate_size=32, **own)
     save_in_mxfp4(model, folder) if name == "gpt_oss" else model.save_pretrained(folder)
-    shutil.copy(TOY / "tokenizer.json", folder)  # Gemma's converter cuts the embedding to its size.
     config = json.loads((folder / "config.json").read_text()) | {"num_nextn_predict_layers": 0}
     (folder / "config.json").write_text(
         json.dumps(

@@ -22,7 +22,7 @@ import gguf
 from relay.model.gguf.tokenizer import build_tokenizer
 from relay.model.token_bytes import token_bytes_of
 
-VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "qwen35", "gpt-2", "gemma-4")
+VOCABULARIES = ("llama-bpe", "llama-spm", "qwen2", "qwen35", "gpt-2")
 BORROWING = ("gpt-4o", "glm4", "minimax-m2", "deepseek-v3", "kimi-k2", "tekken")
 MORE_TEXTS = [
     "getHTTPResponse's I'M we'Ll 1234567",

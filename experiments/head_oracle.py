@@ -1,6 +1,6 @@
 """Remakes `tests/speculation/converted/`: tiny drafters as llama.cpp converts them, and its drafts.
 
-    python -m experiments.head_oracle LLAMA_CPP [KIND...]
+    python -m experiments.head_oracle LLAMA_CPP
 
 The drafts are read from `llama-server`'s log. The converter knows no tokenizer this small, so it is given a
 made-up one, and is otherwise left alone.
@@ -31,14 +31,13 @@ ARCHITECTURES = {
     "mtp": "Qwen3_5ForCausalLM",
     "glm_mtp": "Glm4MoeForCausalLM",
     "latent_mtp": "Glm4MoeLiteForCausalLM",
-    "sparse_mtp": "DeepseekV32ForCausalLM",
     "eagle3": "LlamaForCausalLMEagle3",
     "speculators": "Eagle3Speculator",
 }
 CONVERT = f"""
 import runpy, sys
 sys.path.insert(0, "gguf-py")
-from conversion import deepseek, glm, llama, qwen
+from conversion import glm, llama, qwen
 def set_vocab(self):
     self.gguf_writer.add_tokenizer_model("llama")
     self.gguf_writer.add_token_list([f"t{{token}}" for token in range({VOCABULARY})])
@@ -46,7 +45,7 @@ def set_vocab(self):
     self.gguf_writer.add_bos_token_id(1)
     self.gguf_writer.add_token_types([1] * {VOCABULARY})
 qwen.Qwen3NextModel.set_vocab = llama.LlamaModel.set_vocab = set_vocab
-glm.Glm4MoeModel.set_vocab = glm.Glm4MoeLiteModel.set_vocab = deepseek.DeepseekV32Model.set_vocab = set_vocab
+glm.Glm4MoeModel.set_vocab = glm.Glm4MoeLiteModel.set_vocab = set_vocab
 runpy.run_path("convert_hf_to_gguf.py", run_name="__main__")
 """
 
@@ -112,10 +111,10 @@ def drafts_of(llama_cpp: Path, kind: str, model: Path, draft: Path, log: Path) -
     return {"text": PROMPT + output, "drafts": drafts}
 
 
-def main(llama_cpp: Path, kinds: list[str]) -> None:
-    recorded = json.loads((CONVERTED / "drafts.json").read_text()) if kinds else {}
+def main(llama_cpp: Path) -> None:
+    recorded = {}
     CONVERTED.mkdir(exist_ok=True)
-    for kind in kinds or KINDS:
+    for kind in KINDS:
         with tempfile.TemporaryDirectory() as scratch:
             model, draft = write_pair(kind, Path(scratch))
             files = [CONVERTED / f"{name}.gguf" for name in (kind if kind in OWN_HEADS else "model", kind)]
@@ -134,4 +133,4 @@ def main(llama_cpp: Path, kinds: list[str]) -> None:
 
 
 if __name__ == "__main__":
-    main(Path(sys.argv[1]), sys.argv[2:])
+    main(Path(sys.argv[1]))

@@ -55,52 +55,15 @@ CORRECTED = {  # GLM-4.5.
 }
 LATENT = CORRECTED | {"model_type": "deepseek_v3", "qk_rope_head_dim": 8, "qk_nope_head_dim": 16}
 LATENT |= {"q_lora_rank": 16, "kv_lora_rank": 32, "v_head_dim": 16}
-# Two heads often score a key zero, so there are many ties.
-SPARSE = LATENT | {"model_type": "glm_moe_dsa", "index_n_heads": 2, "index_head_dim": 16, "index_topk": 24}
-SPARSE |= {"qk_rope_head_dim": 16}  # So that its KV cache can have 8 bits.
 
-TWO_HEADS = {  # Gemma 4's mixture.
-    "model_type": "gemma4_text",
-    "head_dim": 16,
-    "num_key_value_heads": 2,
-    "global_head_dim": 32,
-    "num_global_key_value_heads": 1,
-    "attention_k_eq_v": True,
-    "tie_word_embeddings": False,  # Or a wide model with random weights only repeats its last token.
-    "sliding_window": 23,
-    "final_logit_softcapping": 30,
-    "enable_moe_block": True,
-    "num_experts": 4,
-    "top_k_experts": 2,
-    "moe_intermediate_size": 16,
-}
-EXPERTS = {"model_type": "mixtral", "num_local_experts": 4, "num_experts_per_tok": 2}
-_GROWTH = {"rope_theta": 10_000, "llama_4_scaling_beta": 0.5, "original_max_position_embeddings": 19}
-GROWING = {"model_type": "ministral3", "head_dim": 16, "rope_parameters": _GROWTH}  # Devstral 2.
-
-LayerKinds = Literal[
-    "attention",
-    "hybrid",
-    "windowed",
-    "two_heads",
-    "growing",
-    "experts",
-    "sinks",
-    "corrected",
-    "latent",
-    "sparse",
-]
+LayerKinds = Literal["attention", "hybrid", "windowed", "sinks", "corrected", "latent"]
 FIELDS: dict[LayerKinds, dict[str, object]] = {
     "attention": {},
     "hybrid": HYBRID,
     "windowed": WINDOWED,
-    "two_heads": TWO_HEADS,
-    "growing": GROWING,
-    "experts": EXPERTS,
     "sinks": SINKS,
     "corrected": CORRECTED,
     "latent": LATENT,
-    "sparse": SPARSE | {"num_hidden_layers": 6, "index_topk_pattern": "FSFFSF"},
 }
 
 

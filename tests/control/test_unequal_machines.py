@@ -6,9 +6,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from relay.cluster.plan import Member, Peer, View
+from relay.cluster.plan import View
 from relay.control.planner.footprint import End, Footprint
-from relay.control.planner.settings import Settings
 from relay.control.planner.sizing import can_hold, fitting_order, split
 from relay.coordinator.diagnosis import diagnose
 from relay.placement.timing import Timing
@@ -23,30 +22,6 @@ MEMORIES = st.lists(st.integers(1, 9), min_size=1, max_size=5)
 def with_pages(pages: int) -> int:
     """The memory for two of the even layers, and so many pages."""
     return 2 * GB + pages * 16 * 2000
-
-
-@given(MEMORIES, st.sets(st.integers(1, 7), max_size=3), st.sampled_from([None, 1, 2]))
-def test_no_stage_begins_at_a_joined_layer_and_any_other_split_that_fits_is_found(
-    sizes, joined, first_layers
-):
-    footprint = EVEN._replace(joined_layers=tuple(sorted(joined)))
-    wanted = Settings(
-        layers=8, fingerprint="", stages=len(sizes), footprint=footprint, first_stage_layers=first_layers
-    )
-    workers = [
-        Member(Peer(f"w{at}", 1, "", ""), "worker", 0, "", memory_bytes=size * GB + GB // 2)
-        for at, size in enumerate(sizes)
-    ]
-    could_fit = any(
-        all(stop - start <= size for size, (start, stop) in zip(order, pairwise((0, *cuts, 8)), strict=True))
-        for order in permutations(sizes)
-        for cuts in combinations(sorted({*range(1, 8)} - joined), len(sizes) - 1)
-    )
-
-    order = fitting_order(workers, wanted)
-
-    assert bool(order) == could_fit
-    assert not order or joined.isdisjoint(layers.start for layers in split(order, wanted))
 
 
 def settle(cluster: Cluster) -> None:

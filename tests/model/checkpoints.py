@@ -59,30 +59,11 @@ CORRECTED = {
 LATENT = CORRECTED | {"q_lora_rank": 32, "kv_lora_rank": 64, "num_key_value_heads": 6, "v_head_dim": 48}
 LATENT |= {"qk_nope_head_dim": 32, "qk_rope_head_dim": 8}
 DEEPSEEK = {"n_group": 4, "topk_group": 2, "rope_parameters": YARN | {"mscale": 1.0, "mscale_all_dim": 1.0}}
-SPARSE = LATENT | {"index_n_heads": 16, "index_head_dim": 64, "index_topk": 23}
-SHARING = {"num_hidden_layers": 4, "indexer_types": ["full", "shared", "full", "shared"]}
 MINIMAX = {"num_local_experts": 5, "num_experts_per_tok": 2, "head_dim": 16, "rotary_dim": 8}
-# Devstral Small 2's cancel YaRN's gain. The 123B's do not, and its queries do not grow.
-DEVSTRAL = YARN | {"mscale": 1.0, "mscale_all_dim": 1.0, "llama_4_scaling_beta": 0.3}
-DEVSTRAL_123B = DEVSTRAL | {"mscale_all_dim": 0.0, "llama_4_scaling_beta": 0.0}
-GEMMA4 = {"num_hidden_layers": 3, "layer_types": ["sliding_attention"] * 2 + ["full_attention"]}
-GEMMA4 |= {"head_dim": 16, "global_head_dim": 32, "sliding_window": 23, "final_logit_softcapping": 3.0}
-GEMMA4_31B = GEMMA4 | {
-    "attention_k_eq_v": True,
-    "num_global_key_value_heads": 1,
-    "hidden_size_per_layer_input": 0,
-}
-GEMMA4_EXPERTS = {"enable_moe_block": True, "num_experts": 5, "top_k_experts": 2, "moe_intermediate_size": 32}
 CONFIGS = {
     "llama": ("llama", {"tie_word_embeddings": True}),
     "llama3": ("llama", {"head_dim": 80, "rope_parameters": LLAMA3_ROPE}),
     "mistral": ("mistral", {"sliding_window": 23}),
-    "mixtral": ("mixtral", {"num_local_experts": 5, "num_experts_per_tok": 2}),
-    "devstral": ("ministral3", {"head_dim": 16, "rope_parameters": DEVSTRAL}),
-    "devstral_123b": ("ministral3", {"head_dim": 16, "rope_parameters": DEVSTRAL_123B}),
-    "gemma4": ("gemma4_text", GEMMA4_31B),
-    "gemma4_moe": ("gemma4_text", GEMMA4_31B | GEMMA4_EXPERTS),
-    "gemma4_unified": ("gemma4_unified_text", GEMMA4),
     "smollm3": ("smollm3", {"num_hidden_layers": 5, "pad_token_id": 0, "bos_token_id": 1, "eos_token_id": 2}),
     "qwen2": ("qwen2", {}),
     "qwen3": ("qwen3", {"head_dim": 16}),
@@ -100,17 +81,12 @@ CONFIGS = {
     "glm4_flash": ("glm4_moe_lite", LATENT),
     "minimax_m2": ("minimax_m2", MINIMAX | {"bos_token_id": 1, "eos_token_id": 2}),
     "deepseek_v3": ("deepseek_v3", LATENT | DEEPSEEK),
-    "deepseek_v32": ("deepseek_v32", SPARSE | DEEPSEEK),
-    "glm5": ("glm_moe_dsa", SPARSE | SHARING),
 }
 # Those that are also tested as GGUF files. That format has no fields for the others' options.
 IN_GGUF = ["llama", "llama3", "smollm3", "qwen2", "qwen3", "qwen3_moe", "gemma3"]
 CONVERTED = Path(__file__).parent / "converted"  # By `experiments.converter_oracle`.
 CONVERTED_MODELS = [
     "smollm3",
-    "mixtral",
-    "devstral",
-    "gemma4_moe",
     "qwen3_5",
     "qwen3_5_moe",
     "qwen3_next",
@@ -118,8 +94,6 @@ CONVERTED_MODELS = [
     "glm4_moe",
     "minimax_m2",
     "deepseek_v3",
-    "deepseek_v32",
-    "glm5",
 ]
 CONVERTED_LENGTHS = [1, 2, 5, 50, 200]
 
@@ -138,7 +112,7 @@ def random_model(name, deviation=0.15, **changes):
         if name.endswith(("sinks", "gate_up_proj_bias")):  # Large enough to count, and to be clamped.
             weights.data = 4 * torch.randn_like(weights)
     for name, buffer in model.named_buffers():
-        if name.endswith(("e_score_correction_bias", "layer_scalar")):
+        if name.endswith("e_score_correction_bias"):
             buffer += 0.2 * torch.randn_like(buffer)
     return model
 

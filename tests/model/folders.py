@@ -47,27 +47,6 @@ def save_in_fp8(model, folder, block):
     _finish(folder, tensors, {"quant_method": "fp8"})
 
 
-def save_in_int4(model, folder, packed=".experts.", group=32):
-    """As compressed-tensors packs Kimi K2.5, the matrices with `packed` in their names."""
-    model.save_pretrained(folder)
-    tensors, exact = load_file(folder / "model.safetensors"), {}
-    for name, weights in list(tensors.items()):
-        if packed in name and weights.ndim == 2:
-            groups = tensors.pop(name).view(len(weights), -1, group)
-            scales = (groups.abs().amax(2, keepdim=True) / 7.5).bfloat16()
-            levels = (groups / scales).round().clamp(-8, 7)
-            words = ((levels.long() + 8).view(len(weights), -1, 8) << torch.arange(0, 32, 4)).sum(2)
-            tensors[f"{name}_packed"], tensors[f"{name}_scale"] = words.int(), scales[..., 0]
-            tensors[f"{name}_shape"] = torch.tensor(weights.shape)
-            weights = (levels * scales).view(weights.shape)
-        exact[name] = weights
-    save_file(exact, folder / "model.safetensors")
-    model.load_state_dict(type(model).from_pretrained(folder).state_dict(), assign=True)
-    how = {"type": "int", "num_bits": 4, "symmetric": True, "strategy": "group", "group_size": group}
-    fields = {"quant_method": "compressed-tensors", "format": "pack-quantized"}
-    _finish(folder, tensors, fields | {"config_groups": {"group_0": {"weights": how}}})
-
-
 def _finish(folder, tensors, quantization):
     save_file(tensors, folder / "model.safetensors")
     config = json.loads((folder / "config.json").read_text()) | {"quantization_config": quantization}

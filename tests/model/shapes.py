@@ -6,17 +6,7 @@ from msgspec.structs import replace
 
 from relay.backend.synthetic import RandomCheckpoint
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import (
-    UNTURNED,
-    Config,
-    DeltaNet,
-    Experts,
-    Indexer,
-    Latent,
-    QueryGrowth,
-    Rope,
-    SlidingWindow,
-)
+from relay.model.config import Config, DeltaNet, Experts, Latent, Rope, SlidingWindow
 from relay.model.stored import INT8, KINDS
 
 PLAIN = Config(
@@ -32,9 +22,7 @@ PLAIN = Config(
 )
 # Between them, these use every option.
 CONFIGS = {
-    "biased": replace(
-        PLAIN, qkv_bias=True, tied=False, unrotated_layers=(1,), query_growth=QueryGrowth(0.3, 11)
-    ),
+    "biased": replace(PLAIN, qkv_bias=True, tied=False, unrotated_layers=(1,)),
     "experts": replace(PLAIN, qk_norm=True, key_heads=1, heads=8, head_width=32, experts=Experts(5, 2, True)),
     "windowed": replace(
         PLAIN,
@@ -44,19 +32,6 @@ CONFIGS = {
         scaled_embedding=True,
         score_divisor_squared=50,
         window=SlidingWindow(21, (0,), Rope(500)),
-    ),
-    "two_heads": replace(
-        PLAIN,
-        heads=8,
-        key_heads=1,
-        rope=Rope(500, (1.0,) * 8 + (UNTURNED,) * 24),
-        qk_norm=True,
-        value_norm=True,
-        keys_as_values=True,
-        scaled_outputs=True,
-        logit_cap=3,
-        experts=Experts(3, 2, True, 256, normed_apart=True),
-        window=SlidingWindow(21, (0,), Rope(), (4, 32)),
     ),
     "hybrid": replace(
         PLAIN,
@@ -100,22 +75,9 @@ CONFIGS = {
         dense_width=512,
     ),
 }
-CONFIGS["sparse"] = replace(
-    PLAIN,
-    heads=16,
-    key_heads=1,
-    head_width=272,
-    rotary_width=16,
-    latent=Latent(256, 256, 16),
-    indexer=Indexer(3, 32, 20),
-)
 BYTE_CONFIGS = {
-    f"{name}-int8": replace(CONFIGS[name], kv_cache_dtype="int8")
-    for name in ("sinks", "two_heads", "hybrid", "latent")
+    f"{name}-int8": replace(CONFIGS[name], kv_cache_dtype="int8") for name in ("sinks", "hybrid", "latent")
 }
-BYTE_CONFIGS["sparse-int8"] = replace(
-    CONFIGS["sparse"], indexer=Indexer(16, 48, 33, adjacent_pairs=True), kv_cache_dtype="int8"
-)
 EVERY_CONFIG = CONFIGS | BYTE_CONFIGS
 
 

@@ -3,9 +3,6 @@
 It knows nothing of batches, pages, trees, tiles, threads or processors, so none of them can matter.
 """
 
-import math
-from collections.abc import Sequence
-
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -16,14 +13,13 @@ from relay.backend.interface import SEGMENT_POSITIONS, Floats
 from relay.backend.kernels import byte_heads, maths, rounding
 from relay.backend.kernels.delta_net import CHAINS, UNIT_EPSILON
 from relay.backend.kernels.experts import TINY
-from relay.backend.kernels.indexer import KEY_EPSILON
 from relay.backend.kernels.simd import LANES
 from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats, read_rows
 from relay.backend.tiles import byte_attention
-from relay.backend.weights import MAX_PIECE, rotated_piece, unit_gains
+from relay.backend.weights import rotated_piece, unit_gains
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import Config, DeltaNet, Experts, Indexer, Rope
+from relay.model.config import Config, DeltaNet, Experts, Rope
 
 F32 = np.float32
 LOG_TERMS = (
@@ -157,12 +153,6 @@ def rotate(x: Floats, config: Config, rope: Rope) -> Floats:
     return np.concatenate([a * cos - b * sin, b * cos + a * sin, rest], -1)
 
 
-def rotate_neighbours(x: Floats, config: Config) -> Floats:
-    turned = config.rotary_width
-    order = np.r_[0:turned:2, 1:turned:2, turned : x.shape[-1]]
-    return rotate(x[..., order], config, config.rope)[..., order.argsort()]
-
-
 def scale_for(size: Floats, top: int = rounding.TOP) -> Floats:
     return (size + F32(rounding.SMALLEST)) / F32(top)
 
@@ -177,7 +167,8 @@ def whole_scores(queries: Floats, keys: Floats) -> Floats:
     return np.asarray(dots.astype(F32) * key_scales[..., 0].T * query_scales, F32)
 
 
-def whole_sums(weights: Floats, values: Floats, value_scales: Floats) -> Floats:
+def whole_sums(weights: Floats, values: Floats) -> Floats:
+    value_scales = scale_for(abs(values).max(-1, keepdims=True))
     scaled = weights * value_scales[..., 0].T
     unit = scale_for(lane_sum(scaled, np.ones_like(scaled)))
     return (
@@ -194,13 +185,11 @@ def spread(x: Floats, piece: int) -> Floats:
     return x
 
 
-def byte_scales(queries: Floats, keys: Floats) -> list[Floats]:
-    with_pairs = np.hstack([queries, queries[:, ::2] + queries[:, 1::2]])
-    return [scale_for(abs(each).max(-1, keepdims=True), byte_heads.TOP) for each in (with_pairs, keys)]
-
-
 def byte_scores(queries: Floats, keys: Floats) -> Floats:
-    query_scales, key_scales = byte_scales(queries, keys)
+    with_pairs = np.hstack([queries, queries[:, ::2] + queries[:, 1::2]])
+    query_scales, key_scales = (
+        scale_for(abs(each).max(-1, keepdims=True), byte_heads.TOP) for each in (with_pairs, keys)
+    )
     dots = np.einsum("hd,phd->hp", levels_of(queries, query_scales), levels_of(keys, key_scales))
     return np.asarray(dots.astype(F32) * key_scales[..., 0].T * query_scales, F32)
 
@@ -212,10 +201,13 @@ def rough_exp(x: Floats) -> Floats:
     return np.ldexp(fma(fma(rest, a, b), rest, c), whole.astype(np.int32))
 
 
-def byte_sums(exponents: Floats, values: Floats, scales: Floats, first: int) -> tuple[Floats, Floats]:
+def byte_sums(exponents: Floats, values: Floats, first: int) -> tuple[Floats, Floats]:
     """The total weight and the weighted sum, of positions that start at `first`."""
     size, top = byte_attention.BLOCK_POSITIONS, byte_attention.LANE_TOP
-    edges = first % size, -(first + len(values)) % size
+    scales, edges = (
+        scale_for(abs(values).max(-1, keepdims=True), byte_heads.TOP),
+        (first % size, -(first + len(values)) % size),
+    )
     weights, scaled = (
         np.pad(rough_exp(exponents) * each, [(0, 0), edges]) for each in (F32(1), scales[..., 0].T)
     )
@@ -232,24 +224,6 @@ def byte_sums(exponents: Floats, values: Floats, scales: Floats, first: int) -> 
     return lane_sum(total, np.ones_like(total)), sums
 
 
-def value_scales(keys: Floats, values: Floats, number_bytes: int, is_sparse: bool) -> Floats:
-    """Sparse attention keeps only keys, whose starts are its values."""
-    if is_sparse and number_bytes == 2:
-        return scale_for(np.sqrt(lane_sum(keys, keys)))
-    largest = abs(keys if is_sparse else values).max(-1, keepdims=True)
-    return scale_for(largest, byte_heads.TOP if number_bytes == 1 else rounding.TOP)
-
-
-def index_scores(queries: Floats, shares: Floats, keys: Floats, is_whole: bool) -> Floats:
-    """One row's queries `[head, dimension]`, over `[position, dimension]`."""
-    if not is_whole:
-        return chain(np.maximum(chain(queries.T[:, :, None], keys.T), 0), shares)
-    queries, keys = (spread(each, math.gcd(keys.shape[1], MAX_PIECE)) for each in (queries, keys))
-    query_scales, key_scales = byte_scales(queries, keys)
-    dots = (levels_of(queries, query_scales) @ levels_of(keys, key_scales).T).astype(F32)
-    return chain(np.maximum(dots, 0), shares * query_scales[:, 0]) * key_scales[:, 0]
-
-
 def attend(
     queries: Floats,
     keys: Floats,
@@ -259,7 +233,6 @@ def attend(
     sinks: Floats | None = None,
     piece: int = 0,
     lacking: Floats | None = None,
-    is_sparse: bool = False,
 ) -> Floats:
     """The last position's queries `[head, dimension]`, over `[position, head, dimension]` from `first`.
 
@@ -270,20 +243,17 @@ def attend(
     is_whole, scored = number_bytes < 4, byte_scores if number_bytes == 1 else whole_scores
     scores = scored(queries, keys) if is_whole else chain(queries.T[:, :, None], keys.T)
     segment = SEGMENT_POSITIONS if is_whole else len(keys)
-    scales = value_scales(keys, values, number_bytes, is_sparse)
     top = total = sums = np.zeros(0, F32)
     for start in range(first - first % segment, len(keys), segment):
         seen = slice(max(start, first), start + segment)
         own_top = scores[:, seen].max(1, keepdims=True)
         if number_bytes == 1:
-            own_total, own_sums = byte_sums(scores[:, seen] - own_top, values[seen], scales[seen], seen.start)
+            own_total, own_sums = byte_sums(scores[:, seen] - own_top, values[seen], seen.start)
         else:
             weights = exp(scores[:, seen] - own_top)
             own_total = lane_sum(weights, np.ones_like(weights))
             own_sums = (
-                whole_sums(weights, values[seen], scales[seen])
-                if is_whole
-                else chain(weights.T[:, :, None], values[seen])
+                whole_sums(weights, values[seen]) if is_whole else chain(weights.T[:, :, None], values[seen])
             )
         own_top = own_top if lacking is None else own_top + lacking[:, start // segment]
         if start <= first:
@@ -335,18 +305,15 @@ def to_bfloat16(x: Floats) -> Floats:
 class Layer:
     """Takes the rows of one sequence, from position 0."""
 
-    def __init__(self, checkpoint: Checkpoint, index: int, chosen: Sequence[NDArray[np.intp]] = ()) -> None:
-        """`chosen` has the positions that each row attends to. A layer with an indexer replaces it."""
-        self._checkpoint, self._config, self._index = checkpoint, checkpoint.config.of_layer(index), index
-        self.chosen = chosen
+    def __init__(self, checkpoint: Checkpoint, index: int) -> None:
+        self._checkpoint, self._config, self._index = checkpoint, checkpoint.config, index
 
     def __call__(self, x: Floats) -> Floats:
         net = self._config.delta_net if self._config.is_recurrent(self._index) else None
         normed = self._norm("attn_norm", x)
         attention = self._latent_attention if self._config.latent else self._attention
         x = x + self._norm("post_attention_norm", self._delta_net(normed, net) if net else attention(normed))
-        x = x + self._norm("post_ffw_norm", self._feed_forward(x))
-        x = x * self._vector("layer_output_scale.weight") if self._config.scaled_outputs else x
+        x = x + self._norm("post_ffw_norm", self._feed_forward(self._norm("ffn_norm", x)))
         return to_bfloat16(x) if is_16_bit(self._config) else x
 
     def _attention(self, x: Floats) -> Floats:
@@ -356,15 +323,10 @@ class Layer:
             if window and self._index in window.layers
             else (config.rope, len(x))
         )
-        roles = "qkk" if config.keys_as_values else "qkv"
-        q, k, v = (self._linear(f"attn_{name}", x).reshape(len(x), -1, config.head_width) for name in roles)
-        v = norm(v, np.ones(config.head_width, F32), config.norm_epsilon) if config.value_norm else v
+        q, k, v = (self._linear(f"attn_{name}", x).reshape(len(x), -1, config.head_width) for name in "qkv")
         q, k = self._norm("attn_q_norm", q), self._norm("attn_k_norm", k)
         if self._index not in config.unrotated_layers:
             q, k = rotate(q, config, rope), rotate(k, config, rope)
-        if growth := config.query_growth:
-            stretches = 1 + np.arange(len(x))[:, None, None] // growth.positions
-            q = q * fma(log(stretches.astype(F32)), growth.rate, 1)
         gates = sigmoid(self._linear("attn_gate", x)) if config.gated_attention else F32(1)
         q, k, lacking = self._balanced(q, k, rope)
         return self._linear("attn_output", self._attend(q, k, v, reach, lacking).reshape(len(x), -1) * gates)
@@ -393,11 +355,6 @@ class Layer:
         size, piece = kv_number_bytes(config), rotated_piece(config)
         q = q * F32(1 / np.sqrt(config.score_divisor_squared or config.head_width) / (piece or 1))
         k, v = (each.repeat(config.heads // config.key_heads, 1) for each in (k, v))
-        if config.indexer:
-            pairs = zip(q, self.chosen, strict=True)
-            return np.array(
-                [attend(own, k[at], v[at], 0, size, None, piece, is_sparse=True) for own, at in pairs]
-            )
         spans = (slice(max(0, stop - reach), stop) for stop in range(1, len(q) + 1))
         rows = zip(q, spans, [None] * len(q) if lacking is None else lacking, strict=True)
         return np.array(
@@ -413,34 +370,19 @@ class Layer:
         def by_head(role: str, heads: Floats) -> Floats:
             return np.stack([self._linear(role, heads[:, at], at) for at in range(config.heads)], 1)
 
-        compressed = self._norm("attn_q_a_norm", self._linear("attn_q_a", x))
-        if indexer := config.indexer_of(self._index):
-            self.chosen = self._choose(indexer, x, compressed)
-        q = self._linear("attn_q_b", compressed)
+        def rotated(pairs: Floats) -> Floats:
+            order = np.r_[0 : pairs.shape[-1] : 2, 1 : pairs.shape[-1] : 2]
+            return rotate(pairs[..., order], config, config.rope)[..., order.argsort()]
+
+        q = self._linear("attn_q_b", self._norm("attn_q_a_norm", self._linear("attn_q_a", x)))
         plain, turned = np.split(q.reshape(len(x), config.heads, -1), [rank - config.head_width], 2)
         latent, key = np.split(self._linear("attn_kv_a_mqa", x)[:, None], [rank], 2)
         gains = self._vector("attn_kv_a_norm.weight")
         latent = norm(latent, np.ones_like(gains), config.norm_epsilon)
-        q = np.concatenate([by_head("attn_k_b", plain) * gains, rotate_neighbours(turned, config)], 2)
-        k = np.concatenate([latent, rotate_neighbours(key, config)], 2)
+        q = np.concatenate([by_head("attn_k_b", plain) * gains, rotated(turned)], 2)
+        k = np.concatenate([latent, rotated(key)], 2)
         values = by_head("attn_v_b", self._attend(q, k, latent, len(x)) * gains)
         return self._linear("attn_output", values.reshape(len(x), -1))
-
-    def _choose(self, indexer: Indexer, x: Floats, compressed: Floats) -> list[NDArray[np.intp]]:
-        config, k, chosen = self._config, self._linear("indexer.attn_k", x), []
-        k = k - lane_sum(k, np.ones_like(k)) / F32(indexer.width)
-        k = norm(k, self._vector("indexer.k_norm.weight"), KEY_EPSILON) + self._vector("indexer.k_norm.bias")
-        q, k = (
-            rotate_neighbours(each, config) if indexer.adjacent_pairs else rotate(each, config, config.rope)
-            for each in (
-                self._linear("indexer.attn_q_b", compressed).reshape(len(x), indexer.heads, -1),
-                k[:, None],
-            )
-        )
-        for row, shares in enumerate(self._linear("indexer.proj", x)):
-            scores = index_scores(q[row], shares, k[: row + 1, 0], kv_number_bytes(config) < 4)
-            chosen.append(np.sort(np.argsort(-scores, kind="stable")[: indexer.chosen]))
-        return chosen
 
     def _delta_net(self, x: Floats, net: DeltaNet) -> Floats:
         raw = np.pad(self._linear("attn_qkv", x), [(net.taps - 1, 0), (0, 0)])
@@ -462,27 +404,16 @@ class Layer:
             "ssm_out", mixed.reshape(len(x), -1) * activate(self._linear("attn_gate", x), "silu")
         )
 
-    def _mixture(self, experts: Experts, routed: Floats, x: Floats) -> Floats:
+    def _feed_forward(self, x: Floats) -> Floats:
+        if not (experts := self._config.experts_of(self._index)):
+            return self._mlp(x, "", 0)
         outputs = [self._mlp(x, "_exps", expert) for expert in range(experts.count)]
-        scales = self._vector("ffn_down_exps.scale") if experts.normed_apart else np.ones(experts.count, F32)
         blended = np.zeros_like(x)
-        for row, scores in enumerate(self._linear("ffn_gate_inp", routed)):
+        for row, scores in enumerate(self._linear("ffn_gate_inp", x)):
             if experts.corrected:
                 chosen = choose_corrected(scores, self._vector("exp_probs_b.bias"), experts)
             for expert, share in chosen if experts.corrected else choose_experts(scores, experts):
-                blended[row] = fma(outputs[expert][row], share * scales[expert], blended[row])
-        return blended
-
-    def _feed_forward(self, unnormed: Floats) -> Floats:
-        config, x = self._config, self._norm("ffn_norm", unnormed)
-        if not (experts := config.experts_of(self._index)):
-            return self._mlp(x, "", 0)
-        if experts.normed_apart:
-            gains = self._vector("ffn_gate_inp.scale") / F32(np.sqrt(config.width))
-            routed = norm(unnormed, gains, config.norm_epsilon)
-            blended = self._mixture(experts, routed, self._norm("pre_ffw_norm_2", unnormed))
-            return self._norm("post_ffw_norm_1", self._mlp(x, "", 0)) + self._norm("post_ffw_norm_2", blended)
-        blended = self._mixture(experts, x, x)
+                blended[row] = fma(outputs[expert][row], share, blended[row])
         if not experts.shared_width:
             return blended
         shares = (
@@ -516,11 +447,3 @@ class Layer:
             return x
         gains = read_floats(self._checkpoint, name)
         return norm(x.reshape(-1, len(gains)), gains, self._config.norm_epsilon).reshape(x.shape)
-
-
-def specified(checkpoint: Checkpoint, states: Floats) -> Floats:
-    chosen: Sequence[NDArray[np.intp]] = ()
-    for index in range(checkpoint.config.layers):
-        layer = Layer(checkpoint, index, chosen)
-        states, chosen = layer(states), layer.chosen
-    return states

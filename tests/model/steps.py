@@ -5,9 +5,6 @@ from collections.abc import Sequence
 import numpy as np
 
 from relay.backend.interface import Floats, Layers, Rows
-from relay.backend.layers import LayerRange
-from relay.backend.tiles.compiler import NATIVE, Processor
-from relay.model.checkpoint import Checkpoint
 
 
 def rows_of(*rows: tuple[int, int, int]) -> Rows:
@@ -27,12 +24,6 @@ def alone(model: Layers, tokens: Sequence[int]) -> Floats:
     states = np.concatenate([feed(model, sequence, slot, [token]) for slot, token in enumerate(tokens)])
     model.close(sequence)
     return states
-
-
-def run(checkpoint: Checkpoint, states: Floats, processor: Processor = NATIVE) -> Floats:
-    model = LayerRange(checkpoint, range(checkpoint.config.layers), len(states) + 16, processor=processor)
-    sequence, _ = model.open(len(states), [])
-    return model.run(rows_of(*((sequence, slot, 1) for slot in range(len(states)))), states)
 
 
 def same_bits(a: Floats, b: Floats) -> bool:

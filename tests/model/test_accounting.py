@@ -58,7 +58,7 @@ def as_transformers_has_it(fields):
 def test_a_published_config_is_read_as_transformers_reads_it(name):
     fields = PUBLISHED[name]
     theirs = as_transformers_has_it(
-        fields | {"model_type": {"kimi_k2": "deepseek_v3"}.get(fields["model_type"], fields["model_type"])}
+        fields | {"model_type": fields["model_type"].replace("kimi_k2", "deepseek_v3")}
     )
 
     assert read_config(fields, ()) == read_config(theirs, ())

@@ -16,7 +16,7 @@ from relay.backend.synthetic import RandomCheckpoint
 from relay.control.fingerprint import worker_fingerprint
 from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.config import Rope
-from relay.model.draft_model import as_sibling, open_draft_model
+from relay.model.draft_model import open_draft_model
 from relay.options import ServingOptions
 from relay.speculation.drafters.distilled.training.split import as_sampled
 from tests.model import specification
@@ -133,9 +133,10 @@ def test_the_reference_refuses_them_too(tmp_path):
 @pytest.mark.parametrize(("family", "cache"), [("llama", "int8"), ("qwen2", "auto")])
 def test_relay_itself_chooses_it_for_no_sibling_or_teacher_whose_keys_have_biases(tmp_path, family, cache):
     small = open_checkpoint(write_random_checkpoint(tmp_path, layers=1, model_type=family))
+    served = open_checkpoint(write_random_checkpoint(tmp_path / "served", layers=2)).with_cache("int8")
     large = RandomCheckpoint(replace(small.config, vocabulary=2**20), lambda _: "F32")
 
-    assert as_sibling(small, large.with_cache("int8")).checkpoint.config.kv_cache_dtype == cache
+    assert open_draft_model(tmp_path, served).checkpoint.config.kv_cache_dtype == cache
     assert as_sampled(large).config.kv_cache_dtype == cache
 
 

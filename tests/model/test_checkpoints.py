@@ -99,8 +99,7 @@ def test_a_file_from_llama_cpps_converter_gives_its_logprobs_and_its_head_is_lef
     logits = model.sampler.logits(feed(model, model.open(200, [])[0], 0, tokens))
 
     logprobs = torch.tensor(logits[np.subtract(CONVERTED_LENGTHS, 1)]).log_softmax(1).numpy()
-    limit = 4e-3 if name.startswith("gemma") else 2e-3  # llama.cpp looks GELU up in a table of 16-bit floats.
-    assert np.abs(logprobs - np.load(CONVERTED / f"{name}.npy")).max() < limit
+    assert np.abs(logprobs - np.load(CONVERTED / f"{name}.npy")).max() < 2e-3
     assert model.checkpoint.has_head == name.startswith("qwen")
 
 
@@ -409,7 +408,7 @@ def test_a_tokenizer_saved_with_truncation_and_padding_leaves_a_prompt_as_it_is(
     [
         {"model_type": "gemma"},
         {"rope_scaling": {"type": "longrope"}},
-        {"quantization_config": {"quant_method": "compressed-tensors", "format": "nvfp4-pack-quantized"}},
+        {"quantization_config": {"quant_method": "compressed-tensors", "format": "pack-quantized"}},
         {"use_sliding_window": True},
         {"partial_rotary_factor": 0.5},
         {"model_type": "qwen4_exp"},
@@ -482,6 +481,6 @@ def test_a_gateway_can_open_a_checkpoint_without_numba():
 @pytest.mark.parametrize("architecture", ARCHITECTURES, ids=lambda each: each.gguf_name)
 def test_each_architecture_is_tested_here_and_named_in_refusals(architecture):
     assert set(architecture.model_types) & {model_type for model_type, _ in CONFIGS.values()}
-    known_as = {"deepseek2": "deepseekv3", "deepseek32": "deepseekv32", "glm-dsa": "glm-5"}
-    named = SUPPORTED.lower().replace(" ", "").replace(".", "")
-    assert known_as.get(architecture.gguf_name, architecture.gguf_name) in named
+    assert architecture.gguf_name.replace("deepseek2", "deepseekv3") in SUPPORTED.lower().replace(
+        " ", ""
+    ).replace(".", "")

@@ -23,7 +23,7 @@ from tests.model.steps import feed
 
 ODD_NUMBERS = [-(2**40), -1, 0, 1, 3, 16, 2**31, 2**62, 10**400, -0.5, 1e-300, 1e300, math.inf, math.nan]
 ODD_VALUES = [*ODD_NUMBERS, None, True, "", "16", [], [1], ["sliding_attention"] * 99, {}, {"factor": 0}]
-MODELS = ["llama3", "qwen3_moe", "gemma3", "gemma4_moe", "devstral", "qwen3_5_moe", "gpt_oss", "deepseek_v3"]
+MODELS = ["llama3", "qwen3_moe", "gemma3", "qwen3_5_moe", "gpt_oss", "deepseek_v3"]
 
 
 def run_unless_refused(path: Path) -> None:

@@ -228,8 +228,9 @@ def test_the_small_models_use_every_option_of_config():
         name for config in EVERY_CONFIG.values() for name in options if getattr(config, name) != options[name]
     }
 
-    # Every model has the first, whatever its value. A head decides no token, and is held to llama.cpp's.
-    assert options.keys() - used == {"norm_epsilon", "head"}
+    # Every model has the first two, whatever their values. A head decides no token, and is held to
+    # llama.cpp's.
+    assert options.keys() - used == {"norm_epsilon", "rope", "head"}
 
 
 def test_the_probe_applies_an_option_that_names_only_late_layers():

@@ -17,8 +17,7 @@ from relay.model.stored import KINDS
 from tests.model import specification
 from tests.model.processors import PROCESSORS
 from tests.model.shapes import EVERY_CONFIG, PLAIN, mixed
-from tests.model.specification import specified
-from tests.model.steps import feed, run, same_bits, some_tokens
+from tests.model.steps import feed, rows_of, same_bits, some_tokens
 
 
 def multiply(kind, stored, x, processor=NATIVE, *, rotated=False):
@@ -153,6 +152,18 @@ def test_rotation_does_not_hide_a_broken_input_or_weight(broken, processor):
     assert finite.tolist() == [[True, False], [False, False]]
 
 
+def specified(checkpoint, states):
+    for layer in range(checkpoint.config.layers):
+        states = specification.Layer(checkpoint, layer)(states)
+    return states
+
+
+def run(checkpoint, states, processor=NATIVE):
+    model = LayerRange(checkpoint, range(checkpoint.config.layers), len(states) + 16, processor=processor)
+    sequence, _ = model.open(len(states), [])
+    return model.run(rows_of(*((sequence, slot, 1) for slot in range(len(states)))), states)
+
+
 @pytest.fixture(scope="module", params=[*EVERY_CONFIG, "unnormalised"])
 def example(request):
     checkpoint = mixed(
@@ -172,7 +183,7 @@ def test_layers_of_mixed_types_have_the_specified_bits(example, processor):
 
 @pytest.mark.long
 @pytest.mark.untimed
-@pytest.mark.parametrize("name", ["sinks", "two_heads", "hybrid", "latent", "sparse"])
+@pytest.mark.parametrize("name", ["sinks", "hybrid", "latent"])
 def test_layers_in_int8_have_the_specified_bits(name):
     checkpoint = mixed(EVERY_CONFIG[name]).quantized("int8")
     states = np.random.default_rng(0).standard_normal((40, 256), np.float32)

@@ -14,13 +14,10 @@ from relay.model.checkpoint import TOY, CheckpointError, open_checkpoint
 from relay.model.gguf.header import read_header
 from relay.model.gguf.tokenizer import GPT2_SPLITS, SPLITS, SYNONYMS, build_tokenizer
 from relay.model.gguf.vocabulary import vocabulary_in
-from relay.model.hub import HubId, open_from_hub, outline_from_hub
 from relay.model.hugging_face import read_config
-from relay.model.outline import open_outline
-from tests.model.checkpoints import CONVERTED, change_config, random_model
+from tests.model.checkpoints import change_config, random_model
 from tests.model.folders import save_in_fp8
 from tests.model.gguf_writer import PLAIN_TOKENIZER, copy_gguf, finish, write_gguf
-from tests.model.hub_server import REPOSITORY, WEIGHTS, Hub
 
 TOYS_FIELDS = json.loads((TOY / "config.json").read_text())
 ADVISED = {"type": "yarn", "factor": 4.0, "original_max_position_embeddings": 512}
@@ -165,51 +162,6 @@ def test_so_is_a_field_of_a_config(name, value):
         read_config({field: x for field, x in (TOYS_FIELDS | {name: value}).items() if x is not None}, ())
 
 
-def test_a_header_alone_gives_the_outline_but_is_not_served(sound, tmp_path):
-    (cut := tmp_path / "m.gguf").write_bytes(sound.read_bytes()[: read_header(sound).extent.stop])
-
-    assert open_outline(cut).config == open_checkpoint(sound).config
-    with pytest.raises(CheckpointError, match="cut short"):
-        open_checkpoint(cut)
-
-
-def test_a_hub_model_that_relay_cannot_run_is_refused_before_its_weights_are_fetched(hub: Hub):
-    hub.publish(WEIGHTS | {"config.json": b'{"model_type": "gpt2"}'})
-
-    with pytest.raises(CheckpointError, match="'gpt2' is not supported"):
-        open_from_hub(HubId(REPOSITORY))
-    assert hub.downloads == ["config.json"]
-
-
-def test_so_is_a_gguf_file_from_its_header(hub: Hub, sound, tmp_path):
-    alien = copy_gguf(sound, tmp_path / "m.gguf", {"llama.residual_scale": 0.5})
-    hub.publish({"m-F32.gguf": sound.read_bytes(), "m-F16.gguf": alien.read_bytes()})
-
-    with pytest.raises(CheckpointError, match="residual_scale"):
-        open_from_hub(HubId(REPOSITORY, "F16"))
-    assert outline_from_hub(HubId(REPOSITORY, "F32")).config == open_checkpoint(sound).config
-    assert not [file for file in tmp_path.rglob("*.gguf") if file != alien]
-    assert open_from_hub(HubId(REPOSITORY, "F32")).digest() == open_checkpoint(sound).digest()
-
-
-def labelled_apart(label: str) -> dict[str, bytes]:
-    return WEIGHTS | {"hf_quant_config.json": json.dumps({"quantization": {"quant_algo": label}}).encode()}
-
-
-def test_so_is_nvfp4_whose_label_is_in_a_file_of_its_own(hub: Hub):
-    hub.publish(labelled_apart("NVFP4"))
-
-    with pytest.raises(CheckpointError, match="'NVFP4' is not supported"):
-        open_from_hub(HubId(REPOSITORY))
-    assert sorted(hub.downloads) == ["config.json", "hf_quant_config.json"]
-
-
-def test_fp8_that_is_labelled_there_is_planned_at_its_own_size(hub: Hub):
-    hub.publish(labelled_apart("FP8"))
-
-    assert outline_from_hub(HubId(REPOSITORY)).tensors["blk.0.ffn_up.weight"].kind == "Q8_0"
-
-
 def test_nvfp4_with_no_label_at_all_is_refused_by_its_tensors(tmp_path):
     save_in_fp8(random_model("qwen3", hidden_size=64, intermediate_size=32), tmp_path, (1, 16))
     change_config(tmp_path, quantization_config=None)
@@ -222,9 +174,9 @@ def test_nvfp4_with_no_label_at_all_is_refused_by_its_tensors(tmp_path):
         open_checkpoint(tmp_path)
 
 
-@pytest.mark.parametrize("value", [None, "long"])
-def test_a_glm_file_without_a_usable_context_names_the_field(tmp_path, value):
-    path = copy_gguf(CONVERTED / "glm5.gguf", tmp_path / "m.gguf", {"glm-dsa.context_length": value})
-
-    with pytest.raises(CheckpointError, match=r"field '.*context_length'"):
-        open_checkpoint(path)
+@pytest.mark.parametrize(
+    "name", ["gemma4", "deepseek_v32", "glm_moe_dsa", "mistral3", "ministral3", "mixtral", "kimi_k25"]
+)
+def test_an_architecture_that_relay_lacks_is_refused_by_name(name):
+    with pytest.raises(CheckpointError, match=f"'{name}' is not supported"):
+        read_config(TOYS_FIELDS | {"model_type": name}, ())

@@ -9,7 +9,7 @@ from tools.simulator import Simulation
 from tools.simulator.models import tiny_checkpoint
 
 ROW_S, TEXTS = 0.02, 6
-KINDS = ["attention", "hybrid", "windowed", "two_heads", "sinks", "latent"]
+KINDS = ["attention", "hybrid", "windowed", "sinks", "latent"]
 
 
 def cluster(kinds: str = "attention", **settings) -> Simulation:

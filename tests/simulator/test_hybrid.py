@@ -24,33 +24,6 @@ def test_random_faults_break_no_promise(first, kinds):
         pytest.fail("\n".join(failures))
 
 
-@pytest.mark.long
-@pytest.mark.parametrize("seed", range(6))  # Few, since each takes seconds.
-def test_random_faults_break_no_promise_with_sparse_attention(seed):
-    assert not isinstance(outcome := try_seed(seed, "sparse"), str), outcome
-
-
-@pytest.mark.long
-@pytest.mark.parametrize("kinds", ["experts", "growing", "two_heads", "sparse"])
-@pytest.mark.parametrize("rounding", [(None, "auto"), ("int8", "int8")], ids=["as stored", "int8"])
-def test_a_ring_that_speculates_and_loses_a_stage_is_exact(kinds, rounding):
-    answers = Answers(Random(0), vocabulary=64, hit_rate=0.7)
-
-    def with_drafter(layers, loaded):
-        return loaded._replace(drafter=OracleDrafter(answers) if layers.start == 0 else None)
-
-    sim = Simulation(checkpoint=tiny_checkpoint(kinds=kinds).quantized(*rounding), after_loading=with_drafter)
-    stream = sim.submit(PROMPT, 150)
-    answers.by_seed[stream.job.sampling.seed] = (*PROMPT, *sim.unsplit(stream.job))
-    sim.run_until(lambda: len(stream.tokens) >= 60)
-
-    sim.crash(sim.stage(2))
-
-    assert_exact_and_freed(sim)
-    tally = max(sim.statuses, key=lambda status: status.generation).tally
-    assert tally.accepted > 20 and tally.rejects > 2 and tally.cached_rows > 0
-
-
 def cached_rows(sim: Simulation) -> int:
     sim.run_for(2)  # For the next status.
     return sum(status.tally.cached_rows for status in sim.statuses)
@@ -145,7 +118,7 @@ def test_a_second_turn_starts_from_the_last_snapshot_that_it_shares():
 
 
 @pytest.mark.long
-@pytest.mark.parametrize("kinds", ["hybrid", "windowed", "two_heads", "sinks", "latent", "sparse"])
+@pytest.mark.parametrize("kinds", ["hybrid", "windowed", "sinks", "latent"])
 def test_a_twin_takes_over_from_what_was_mirrored(kinds):
     sim = Simulation(
         checkpoint=tiny_checkpoint(kinds=kinds), standby=True, speculation=SpeculationConfig("off")

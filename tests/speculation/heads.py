@@ -10,9 +10,7 @@ from tools.random_model import write_random_checkpoint
 
 CONVERTED = Path(__file__).parent / "converted"  # See `experiments.head_oracle`.
 WIDTH, VOCABULARY, LISTED, LAYERS = 32, 64, 40, 6
-OWN_HEADS = {"mtp": None, "glm_mtp": "corrected", "latent_mtp": "latent", "sparse_mtp": "latent"}
-# llama.cpp runs a head without its indexer, so this one chooses every key of the recorded text.
-SPARSE = {"model_type": "deepseek_v32", "index_n_heads": 4, "index_head_dim": 64, "index_topk": 128}
+OWN_HEADS = {"mtp": None, "glm_mtp": "corrected", "latent_mtp": "latent"}
 KINDS = *OWN_HEADS, "eagle3", "speculators", "sibling"
 
 
@@ -25,17 +23,8 @@ def write_pair(kind: str, folder: Path) -> tuple[Path, Path]:
         )
         _add_mtp(model, load_file(other / "model.safetensors"))
         return model, model
-    if kind == "sharing_mtp":  # As GLM-5.2's, the head has an indexer of its own.
-        model = write_random_checkpoint(
-            folder / "model", kinds="sparse", num_hidden_layers=7, index_topk_pattern="FSFFSFF"
-        )
-        _edit_config(_with_last_layer_as_head(model, 6), index_topk_pattern="FSFFSF")
-        return model, model
     if kinds := OWN_HEADS.get(kind):
-        fields = SPARSE if kind == "sparse_mtp" else {}
-        model = _with_last_layer_as_head(
-            write_random_checkpoint(folder / "model", layers=3, kinds=kinds, **fields)
-        )
+        model = _with_last_layer_as_head(write_random_checkpoint(folder / "model", layers=3, kinds=kinds))
         return model, model
     model = write_random_checkpoint(folder / "model", layers=LAYERS)
     draft = write_random_checkpoint(folder / "draft", seed=1, layers=3)
@@ -58,18 +47,18 @@ def _add_mtp(model: Path, other: dict[str, np.ndarray]) -> None:
     _edit_config(model, mtp_num_hidden_layers=1, partial_rotary_factor=0.25)
 
 
-def _with_last_layer_as_head(model: Path, last: int = 2) -> Path:
+def _with_last_layer_as_head(model: Path) -> Path:
     """As GLM and DeepSeek publish theirs."""
     own = load_file(model / "model.safetensors")
     for layer, norm in enumerate(("enorm", "hnorm", "shared_head.norm")):
-        own[f"model.layers.{last}.{norm}.weight"] = own[f"model.layers.{layer}.input_layernorm.weight"][
+        own[f"model.layers.2.{norm}.weight"] = own[f"model.layers.{layer}.input_layernorm.weight"][
             ::-1
         ].copy()
-    own[f"model.layers.{last}.eh_proj.weight"] = own["model.layers.0.mlp.down_proj.weight"][::-1].copy()
+    own["model.layers.2.eh_proj.weight"] = own["model.layers.0.mlp.down_proj.weight"][::-1].copy()
     save_file(own, model / "model.safetensors")
     _edit_config(
         model,
-        num_hidden_layers=last,
+        num_hidden_layers=2,
         num_nextn_predict_layers=1,
         scoring_func="sigmoid",
         num_key_value_heads=2 if "model.layers.0.self_attn.kv_b_proj.weight" in own else 1,

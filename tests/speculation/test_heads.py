@@ -183,7 +183,7 @@ class Ring:
     def __init__(self, kind: str, folder: Path) -> None:
         model, draft = write_pair(kind, folder)
         self.model, self.fed = open_checkpoint(model), {}
-        self._serving = ServingOptions(draft_model=None if draft == model else draft)
+        self._serving = ServingOptions(draft_model=None if kind == "mtp" else draft)
         self.taps = open_draft_model(draft, self.model).taps
         self.sim = Simulation(checkpoint=self.model, after_loading=self._load)
 
@@ -225,10 +225,9 @@ def test_a_head_gets_the_true_states_of_a_prompts_end_even_from_the_prefix_cache
 @pytest.mark.long
 @pytest.mark.untimed
 @pytest.mark.parametrize("stage", range(4))
-@pytest.mark.parametrize("kind", ["speculators", "sharing_mtp"])
-def test_a_head_gets_them_again_after_any_stage_is_replaced(kind, stage, tmp_path):
+def test_a_head_gets_them_again_after_any_stage_is_replaced(stage, tmp_path):
     ring, prompt = (
-        Ring(kind, tmp_path),
+        Ring("speculators", tmp_path),
         tuple(np.random.default_rng(0).integers(1, 64, 150).tolist()),
     )
     stream = ring.sim.submit_job(Job("", prompt, 24, Sampling(0)))

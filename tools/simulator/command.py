@@ -25,18 +25,7 @@ def simulate(
         bool, typer.Option(help="Print a digest of each seed's history, to compare two versions by.")
     ] = False,
     layers: Annotated[
-        Literal[
-            "attention",
-            "hybrid",
-            "windowed",
-            "two_heads",
-            "growing",
-            "experts",
-            "sinks",
-            "corrected",
-            "latent",
-            "sparse",
-        ],
+        Literal["attention", "hybrid", "windowed", "sinks", "corrected", "latent"],
         typer.Option(help="The kind of model that meets the faults."),
     ] = "attention",
     # Finds starved requests and rings that never form, which a run that heals every fault cannot see. That

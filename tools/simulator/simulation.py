@@ -311,9 +311,7 @@ class Simulation:
     @property
     def _footprint(self) -> Footprint:
         layers = 0 if self.holds_any_layers else self.checkpoint.config.layers
-        return FOOTPRINT._replace(
-            layer_bytes=(LAYER_BYTES,) * layers, joined_layers=self.checkpoint.config.joined_layers
-        )
+        return FOOTPRINT._replace(layer_bytes=(LAYER_BYTES,) * layers)
 
     def _pick_gateway(self) -> Gateway | Front | None:
         fronts = (each for each in self.fronts.values() if each.has_a_coordinator.is_set())

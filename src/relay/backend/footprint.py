@@ -10,7 +10,7 @@ from relay.backend.drafter_slots import slot_words
 from relay.backend.formats import PANEL, panel_bytes
 from relay.backend.interface import PAGE_SLOTS
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import EMBEDDING, MAX_SIZE, Config
+from relay.model.config import EMBEDDING, Config
 
 # Up to this width, rows and the KV cache stay in float32: there is little to save. The toy is such a model.
 MAX_FLOAT32_WIDTH = 128
@@ -56,35 +56,18 @@ def head_bytes(config: Config) -> int:
     return config.head_width * kv_number_bytes(config) + 4 * has_integer_cache(config)
 
 
-def index_number_bytes(config: Config) -> int:
-    """Of one number of an indexer's key. Indexers were trained on keys of eight bits."""
-    return 1 if has_integer_cache(config) else 4
-
-
-def index_key_bytes(config: Config, layer: int) -> int:
-    """Nothing, if the layer has no indexer of its own."""
-    indexer = config.indexer_of(layer)
-    return indexer.width * index_number_bytes(config) + 4 * has_integer_cache(config) if indexer else 0
-
-
 def page_heads(config: Config, layer_count: int) -> int:
     """The KV heads that a page has room for, over all its layers.
 
     With integers, the count is rounded up to an odd number. Otherwise one head's pages would lie a power of
     two apart, and evict each other from the processor's cache.
     """
-    return 0 if config.indexer else layer_count * config.key_heads | has_integer_cache(config)
-
-
-def _key_value_bytes(config: Config) -> int:
-    return config.key_heads * 2 * head_bytes(config)
+    return layer_count * config.key_heads | has_integer_cache(config)
 
 
 def layer_slot_bytes(config: Config, layer: int) -> int:
     """What one cached row takes in a layer: its keys and values, or its share of windows or of states."""
-    whole_bytes = _key_value_bytes(config.of_layer(layer))
-    if config.indexer:  # A latent is kept once, for both key and value.
-        return head_bytes(config) + index_key_bytes(config, layer)
+    whole_bytes = config.key_heads * 2 * head_bytes(config)
     if config.is_recurrent(layer):
         return -(-state_sizes(config).size_bytes // _slots_a_state(config))
     return math.ceil(whole_bytes * _window_share(config)) if config.is_windowed(layer) else whole_bytes
@@ -92,9 +75,7 @@ def layer_slot_bytes(config: Config, layer: int) -> int:
 
 def slot_bytes(config: Config, layers: range, for_drafter: bool = False) -> int:
     """What one cached row takes in a range: with its output, its place in the tree and pages' spare heads."""
-    spare_bytes = (
-        page_heads(config, 0) * 2 * (head_bytes(config) + bool(config.window) * head_bytes(config.windowed))
-    )
+    spare_bytes = has_integer_cache(config) * (1 + bool(config.window)) * 2 * head_bytes(config)
     # Each sequence keeps its rows' inputs since its last snapshot.
     inputs = snapshot_slots(config) / (STATES_A_SEQUENCE * _slots_a_state(config)) if config.delta_net else 0
     words = 2 + math.ceil(inputs * config.width) + for_drafter * sum(slot_words(config))
@@ -159,7 +140,7 @@ def least_cache_bytes(config: Config, layer: int) -> int:
     """What a layer's states or windows take beyond `slot_bytes`."""
     if config.is_recurrent(layer):
         return state_capacity(config, 0) * state_sizes(config).size_bytes
-    return config.is_windowed(layer) * window_capacity(config, 0) * _key_value_bytes(config.windowed)
+    return config.is_windowed(layer) * window_capacity(config, 0) * config.key_heads * 2 * head_bytes(config)
 
 
 def max_sequences(config: Config, capacity_slots: int) -> int:
@@ -204,24 +185,9 @@ def multiplied_weights(config: Config) -> int:
     return config.layer_weights - int(routed * idle_experts * 3 * config.width * config.mlp_width)
 
 
-def attended_slots(config: Config, layer: int, context: int) -> float:
-    """What a row costs in a layer after so many others, in slots of plain attention."""
-    if config.is_recurrent(layer):
-        return 0
-    if config.window and config.is_windowed(layer):
-        return min(context, config.window.positions)
-    if not (indexer := config.indexer) or context <= indexer.chosen:
-        return context
-    ranking_bytes = indexer.heads * index_key_bytes(config, layer)
-    return indexer.chosen + context * ranking_bytes / (2 * config.heads * head_bytes(config))
-
-
 def attention_products(config: Config) -> float:
-    """How many more multiplications a row has in the mean layer, for each slot of a long context."""
-    layers = range(config.layers)
-    whole = sum(
-        attended_slots(config, at, MAX_SIZE + 1) - attended_slots(config, at, MAX_SIZE) for at in layers
-    )
+    """How many more multiplications a row has in the mean layer, for each slot of its context."""
+    whole = sum(not (config.is_recurrent(at) or config.is_windowed(at)) for at in range(config.layers))
     return 2 * config.heads * config.head_width * whole / config.layers
 
 

@@ -17,7 +17,7 @@ from relay.backend.kernels.forward import Step, forward, new_scratch
 from relay.backend.kernels.thread_pool import set_threads, threads
 from relay.backend.memory import keep_scratch_between_steps
 from relay.backend.recurrent_plan import NO_RECURRENCE
-from relay.backend.rotary import rotary, window_rotary
+from relay.backend.rotary import rotary
 from relay.backend.sampler import Sampler
 from relay.backend.tensors import Table, embedding_scale
 from relay.backend.tiles.compiler import NATIVE, Processor
@@ -57,14 +57,12 @@ class LayerRange:
     ) -> None:
         config = checkpoint.config
         assert 0 <= layers.start < layers.stop <= config.layers and layers.step == 1, layers
-        assert layers.start not in config.joined_layers, layers
         assert for_drafter or not sketches_only
         self.checkpoint, self.layers, self.for_drafter = checkpoint, layers, for_drafter
         self.count, self.width = len(layers), config.width
         self.vocabulary, self.context = config.vocabulary, config.context
         self.row_bytes, self._number_bytes = row_bytes(config), number_bytes(config)
         self.efficient_rows, self.is_recurrent = efficient_rows(config), bool(config.recurrent_layers)
-        self._chosen_slots = min(config.indexer.chosen, config.context) if config.indexer else 0
         self.taps = tuple(layer for layer in layers if layer in taps)
         self._kept = list(dict.fromkeys([layers[-1], *self.taps]))
         self.weights, self._matrices = load_weights(checkpoint, layers, self._kept, processor)
@@ -74,7 +72,7 @@ class LayerRange:
         )
         self.page_bytes = self.cache.page_bytes
         self.max_sequences = max_sequences(config, capacity_slots)
-        self._rotaries = {rotary(config, config.rope), window_rotary(config)}
+        self._rotaries = {rotary(config, (owner or config).rope) for owner in (config, config.window)}
         self._processor, self._scratch = processor, new_scratch(self.weights, 1, self.width)
         self.rerun_rows = 0  # Those that were run again, for a recurrent state that had been lost.
         self.running_rows = 0.0
@@ -164,12 +162,11 @@ class LayerRange:
         if len(x) > len(self._scratch.normed):
             self._scratch = new_scratch(self.weights, 1 << (len(x) - 1).bit_length(), self.width)
         projected = np.empty((len(x), self.weights.projected_width), np.float32)
-        chosen = np.empty((len(x), self._chosen_slots), np.int32)
         for start in range(0, self.count, stride):
             if start and isinstance(cache, HybridCache):
                 cache.resume(recurrence, rows)
             self.running_rows = len(x) * (1 + float(rows.slots.max(initial=0)) / _DOUBLING_SLOTS)
-            step = Step(cache.slots, recurrence, rows, x, projected, mixer_input, chosen)
+            step = Step(cache.slots, recurrence, rows, x, projected, mixer_input)
             forward(self.weights, step, self._scratch, start, start + stride, threads())
             if x is not out:
                 out[:] = x[len(x) - len(out) :]

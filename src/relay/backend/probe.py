@@ -56,9 +56,8 @@ def shrink(config: Config, kinds: list[str]) -> Config:
         256 if is_16_bit(config) or any(KINDS[kind].weights == 256 for kind in kinds if kind != INT8) else 32
     )
     head_width = config.head_width + (width - config.value_width) * bool(config.latent)
-    experts, net, window, indexer = config.experts, config.delta_net, config.window, config.indexer
-    window = window and replace(window, heads=window.heads and (1, window.heads[1]))
-    heads = width // math.gcd(width, head_width, config.windowed.head_width if window else 0)
+    heads = width // math.gcd(width, head_width)
+    experts, net = config.experts, config.delta_net
     experts = experts and replace(experts, shared_width=width * bool(experts.shared_width))
     # An option that lists layers might name neither of the two that are left, so it is given the first.
     listing = [name for name, value in asdict(config).items() if name.endswith("_layers") and value]
@@ -73,10 +72,9 @@ def shrink(config: Config, kinds: list[str]) -> Config:
         head_width=head_width,
         dense_width=width * bool(config.dense_width),
         latent=config.latent and Latent(width, width, width),
-        indexer=indexer and replace(indexer, chosen=ROWS // 2, sharing=(1,) * bool(indexer.sharing)),
         vocabulary=64,
         context=ROWS + SEGMENT_POSITIONS * has_integer_cache(config),
-        window=window and replace(window, positions=ROWS // 2, layers=(0,)),
+        window=config.window and replace(config.window, positions=ROWS // 2, layers=(0,)),
         experts=experts and replace(experts, count=4, used=2, groups=min(experts.groups, 2), groups_used=1),
         delta_net=net and replace(net, key_heads=2, value_heads=width // 8, key_width=32, value_width=16),
     )

@@ -42,11 +42,6 @@ def rotary(config: Config, rope: Rope) -> Rotary:
     return Rotary(rope, config.rotary_width or config.head_width, config.context, config.rotary_gain)
 
 
-def window_rotary(config: Config) -> Rotary:
-    """With no window, the one that there is."""
-    return rotary(config.windowed, (config.window or config).rope)
-
-
 def _frequencies(rope: Rope, head_width: int) -> Floats:
     exponents = [Decimal(pair / head_width) for pair in range(0, head_width, 2)]
     periods = [float(Context(prec=30).power(Decimal(rope.theta), power)) for power in exponents]

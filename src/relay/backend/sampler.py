@@ -16,7 +16,7 @@ from relay.backend.feedback import encode_feedback
 from relay.backend.formats import PANEL
 from relay.backend.interface import Draw, Floats, Logprobs, NonFiniteError
 from relay.backend.kernels import gumbel
-from relay.backend.kernels.rowwise import cap_logits, finite_rows, rms_norm
+from relay.backend.kernels.rowwise import finite_rows, rms_norm
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.matrix import Matrix
 from relay.backend.memory import reserve
@@ -37,14 +37,14 @@ class Sampler:
         self.vocabulary = checkpoint.config.vocabulary
         self.gains = output_gains(checkpoint)
         self.matrix = Matrix.load(checkpoint, checkpoint.config.output_name, processor)
-        self._epsilon, self._cap = checkpoint.config.norm_epsilon, checkpoint.config.logit_cap
+        self._epsilon = checkpoint.config.norm_epsilon
         columns = padded(self.vocabulary)
         self._logits = reserve((max(1, min(BATCH_LOGITS // columns, BATCH_ROWS)), columns), np.float32)
 
     def logits(self, states: Floats) -> Floats:
-        out = np.zeros((len(states), padded(self.vocabulary)), np.float32)
+        out = np.empty((len(states), self.vocabulary), np.float32)
         self._project(states, out)
-        return np.ascontiguousarray(out[:, : self.vocabulary])
+        return out
 
     def sample(self, states: Floats, draws: Sequence[Draw]) -> tuple[list[int], list[Logprobs | None]]:
         assert len(states) == len(draws), (len(states), len(draws))
@@ -69,8 +69,6 @@ class Sampler:
         normed = np.array(states, np.float32, order="C")
         rms_norm(normed, self.gains, self._epsilon, normed)
         self.matrix.multiply(normed, out)
-        if self._cap:
-            cap_logits(out, float(self._cap), threads())
 
 
 def padded(vocabulary: int) -> int:

@@ -18,7 +18,6 @@ from relay.backend.footprint import COMMON_TOKENS, RECENT_TOKENS
 from relay.backend.formats import BLOCK, PANEL, Bytes
 from relay.backend.interface import Draw, Floats, Ints, Tenants
 from relay.backend.kernels import gumbel
-from relay.backend.kernels.rowwise import cap_logits
 from relay.backend.kernels.thread_pool import threads
 from relay.backend.matrix import Matrix, panels_of
 from relay.backend.sampler import allowed_tokens, padded, replacement_scores, settings
@@ -41,7 +40,6 @@ class Shortlist:
         ids: Ints,
         *,
         is_fixed: bool = False,
-        logit_cap: float | None = None,
         processor: Processor = NATIVE,
     ) -> None:
         """`rows` are a whole output matrix's, as stored; or, if the list `is_fixed`, just those of its `ids`.
@@ -52,7 +50,6 @@ class Shortlist:
         self._known = 0 if is_fixed else min(len(rows), vocabulary)
         self._recent = -(-len(ids) * RECENT_TOKENS // (COMMON_TOKENS + RECENT_TOKENS))
         self._kind, self._rows, self._count, self._admitted = kind, rows, len(ids), 0
-        self._logit_cap = logit_cap
         self._is_rotated = _is_worth_rounding(kind, len(ids), rows.shape[1])
         self._matrix = Matrix.pack(kind, rows if is_fixed else rows[ids], processor, rotated=self._is_rotated)
         self._ids = np.pad(ids, (0, -len(ids) % PANEL))
@@ -70,8 +67,7 @@ class Shortlist:
         rows = Table(owner, name).rows
         first = np.arange(min(len(rows), vocabulary, COMMON_TOKENS + RECENT_TOKENS), dtype=np.int32)
         ids = first if commonest is None else commonest
-        kind, cap = owner.tensors[name].kind, owner.config.logit_cap
-        return Shortlist(kind, rows, vocabulary, ids, logit_cap=cap, processor=processor)
+        return Shortlist(owner.tensors[name].kind, rows, vocabulary, ids, processor=processor)
 
     def lists(self, tokens: Ints, tenants: Tenants = None) -> NDArray[np.bool_]:
         return self._places_of(tokens, _numbers(tenants, len(tokens))) < self._count
@@ -123,8 +119,6 @@ class Shortlist:
         for some in (slice(start, start + most_rows) for start in range(0, len(draws), most_rows)):
             logits = np.empty((len(draws[some]), padded(self._count)), np.float32)
             self._matrix.multiply(states[some], logits)
-            if self._logit_cap:
-                cap_logits(logits, float(self._logit_cap), threads())
             logits[:, self._count - len(owners) : self._count][owners != numbers[some, None]] = -np.inf
             rows = np.flatnonzero(hinted_places[some] < self._count)
             logits[rows, hinted_places[some][rows]] += boosts[some][rows]

@@ -4,6 +4,7 @@ import hashlib
 import math
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import NoReturn
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,8 +12,7 @@ from msgspec.structs import replace
 from relay.backend.formats import Bytes
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import Config
-from relay.model.outline import shapes_alone
-from relay.model.stored import KINDS
+from relay.model.stored import INT8, KINDS, Extent, Source, StoredTensor
 
 MAX_FRESH_BYTES = 2**21  # A larger tensor repeats itself.
 MAX_TIMED_WEIGHTS = 10**9  # A larger layer is timed with only some of its experts.
@@ -65,38 +65,38 @@ def random_rows(kind: str, shape: tuple[int, ...], seed: str) -> Bytes:
 class RandomCheckpoint(Checkpoint):
     def __init__(self, config: Config, kind_of: Callable[[str], str]) -> None:
         """`kind_of` gives each matrix's type, from its name."""
-        source = shapes_alone(config, lambda name, shape: kind_of(name) if len(shape) > 1 else "F32", Path())
+        tensors = {}
+        for name, shape in config.shapes.items():
+            kind = kind_of(name) if len(shape) > 1 else "F32"
+            kind, rotated = "BF16" if kind == INT8 else kind, kind == INT8
+            size_bytes = math.prod(shape) // KINDS[kind].weights * KINDS[kind].size_bytes
+            tensors[name] = StoredTensor(kind, shape, (Extent(Path(), 0, size_bytes),), rotated=rotated)
         recipe = hashlib.sha256(Path(__file__).read_bytes()).hexdigest()
-        digests = {name: f"{recipe} {name} {tensor}" for name, tensor in source.tensors.items()}
-        super().__init__(Path("random"), source, digests)
+        digests = {name: f"{recipe} {name} {tensor}" for name, tensor in tensors.items()}
+        super().__init__(Path("random"), Source(config, tensors, (), _no_tokenizer, {}, {}), digests)
 
     def read_pieces(self, name: str, count: int) -> Iterator[memoryview]:
         rows = random_rows(self.tensors[name].kind, self.tensors[name].shape, name)
         return (piece.data for piece in rows.reshape(count, -1))
 
 
-def with_fewer_experts(config: Config, most_weights: int = MAX_TIMED_WEIGHTS) -> Config:
-    """If a layer would be too large to time."""
-    if not (experts := config.experts) or config.layer_weights <= most_weights:
-        return config
-    count = max(experts.used, experts.count * most_weights // config.layer_weights)
-    return replace(config, experts=replace(experts, count=count, groups=1, groups_used=1))
-
-
 def like_middle_layer(checkpoint: Checkpoint) -> Checkpoint:
     """A model whose layer 1 costs what one of this model's does. It reads none of this one's weights."""
     config = checkpoint.config
-    middle = max(start for start in config.stage_starts if start <= config.layers // 2)
 
     def kind_of(name: str) -> str:
-        own = name.replace("blk.1.", f"blk.{middle}.")
-        own = own if own in checkpoint.tensors else name  # Only some of Gemma 4's layers project values.
+        own = name.replace("blk.1.", f"blk.{config.layers // 2}.")
         return checkpoint.tensors[own].packed_kind if name.startswith("blk.1.") else "F32"
 
-    recurrent = (1,) if config.is_recurrent(middle) else ()
-    config = with_fewer_experts(config)
-    dense = (1,) if middle in config.dense_layers else ()
-    indexer = config.indexer and replace(config.indexer, sharing=())
+    recurrent = (1,) if config.is_recurrent(config.layers // 2) else ()
+    if (experts := config.experts) and config.layer_weights > MAX_TIMED_WEIGHTS:
+        count = max(experts.used, experts.count * MAX_TIMED_WEIGHTS // config.layer_weights)
+        config = replace(config, experts=replace(experts, count=count, groups=1, groups_used=1))
+    dense = (1,) if config.layers // 2 in config.dense_layers else ()
     return RandomCheckpoint(
-        replace(config, layers=3, recurrent_layers=recurrent, dense_layers=dense, indexer=indexer), kind_of
+        replace(config, layers=3, recurrent_layers=recurrent, dense_layers=dense), kind_of
     )
+
+
+def _no_tokenizer() -> NoReturn:
+    raise LookupError("a random checkpoint has no tokenizer")

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend import weight_cache
-from relay.backend.formats import BLOCK, FORMATS, Bytes, to_floats, to_q8_0, widen
+from relay.backend.formats import FORMATS, Bytes, to_floats, to_q8_0, widen
 from relay.backend.interface import Floats, Ints
 from relay.model.checkpoint import Checkpoint
 from relay.model.config import OUTPUT_NORM
@@ -58,16 +58,16 @@ def _source_digest() -> str:
 def _restore(checkpoint: Checkpoint, name: str, piece: memoryview, pieces: int) -> Bytes:
     tensor, raw = checkpoint.tensors[name], np.frombuffer(piece, np.uint8)
     numbers, inputs = math.prod(tensor.shape) // pieces, tensor.shape[-1] if len(tensor.shape) > 1 else 1
-    stored_kind = tensor.widened_from or tensor.kind
     if tensor.scales:
-        raw = _with_scales(raw, tensor.scales, stored_kind)
+        raw = _with_scales(raw, tensor.scales, tensor.kind)
     if cut := tensor.cut:
         runs = raw.reshape(numbers // (cut.taken_rows * cut.row_numbers), cut.period, -1)
         raw = np.concatenate([runs[:, start:stop].ravel() for start, stop in cut.spans])
     rows = raw.reshape(numbers // (tensor.shape[-2] if tensor.transposed else inputs), -1)
+    stored_kind = tensor.widened_from or tensor.kind
     if tensor.transposed and stored_kind in FLOAT_KINDS:
         rows = _transposed(rows.view(f"u{KINDS[stored_kind].size_bytes}"), inputs).view(np.uint8)
-    if tensor.widened_from and stored_kind != "FP8":
+    if tensor.widened_from and not tensor.scales:
         rows = widen(tensor.widened_from, rows)
     if tensor.transposed and stored_kind not in FLOAT_KINDS:
         return to_q8_0(_transposed(to_floats(tensor.kind, rows), inputs))
@@ -82,18 +82,13 @@ def _transposed(rows: NDArray[Any], inputs: int) -> NDArray[Any]:
 
 
 def _with_scales(raw: Bytes, scales: Scales, kind: str) -> Bytes:
-    """MXFP4 and Q4_0 in GGUF's order, or FP8 as Q8_0."""
+    """MXFP4 in GGUF's order, or FP8 as Q8_0."""
     (outputs, inputs), count = scales.matrix, math.prod(scales.grid)
     if kind == "MXFP4":
         weights, powers = np.split(raw.reshape(-1, 17 * count), [16 * count], 1)
-        return _blocks_of_four_bits(powers.reshape(-1, 1), weights)
-    if kind == "Q4_0":
-        matrices = raw.reshape(-1, outputs * inputs // 2 + count * KINDS[scales.kind].size_bytes)
-        weights, stored = np.split(matrices, [outputs * inputs // 2], 1)
-        # A bfloat16 from 2**-17 to 65,280 is a float16 too.
-        halves = to_floats(scales.kind, stored.copy()).astype(np.float16)
-        by_block = halves.repeat(outputs * inputs // (BLOCK * count))
-        return _blocks_of_four_bits(by_block.view(np.uint8).reshape(-1, 2), weights)
+        first, second = np.moveaxis(weights.reshape(-1, 2, 8), 1, 0)
+        joined = np.stack([first & 15 | second << 4, first >> 4 | second & 240], -1)
+        return np.hstack([powers.reshape(-1, 1), joined.reshape(-1, 16)])
     # The last block of a row or a column may be short. Whole ones are a power of two long.
     down, across = (
         np.arange(size) >> ((size - 1) // blocks).bit_length()
@@ -108,13 +103,6 @@ def _with_scales(raw: Bytes, scales: Scales, kind: str) -> Bytes:
                 to_q8_0(FP8.take(weights[at : at + SCALED_ROWS]) * units[down[at : at + SCALED_ROWS]])
             )
     return np.concatenate(rounded)
-
-
-def _blocks_of_four_bits(units: Bytes, weights: Bytes) -> Bytes:
-    """In a folder a byte holds two neighbours. In GGUF it holds one of each half of a block."""
-    first, second = np.moveaxis(weights.reshape(-1, 2, 8), 1, 0)
-    joined = np.stack([first & 15 | second << 4, first >> 4 | second & 240], -1)
-    return np.hstack([units, joined.reshape(-1, 16)])
 
 
 def read_floats(checkpoint: Checkpoint, name: str) -> Floats:

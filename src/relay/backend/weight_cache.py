@@ -74,15 +74,6 @@ def sweep() -> None:
                 file.unlink()
 
 
-def delete_those_in_use() -> None:
-    """For tensors that nobody will want again. They stay mapped."""
-    with _mapped_lock:
-        in_use = set(_mapped.values())
-    for file in in_use:
-        with suppress(OSError):
-            file.unlink()
-
-
 def _has_room(folder: Path, size_bytes: int) -> bool:
     return shutil.disk_usage(folder).free >= size_bytes + SPARE_DISK_BYTES
 

@@ -12,12 +12,12 @@ from numpy.typing import NDArray
 from relay.backend import weight_cache
 from relay.backend.cache.key_balance import balance_of, has_centres, has_factors
 from relay.backend.cores import cores
-from relay.backend.footprint import index_key_bytes, index_number_bytes, kv_number_bytes, packed_bytes
+from relay.backend.footprint import kv_number_bytes, packed_bytes
 from relay.backend.interface import SEGMENT_POSITIONS, Floats
 from relay.backend.kernels.attention_scratch import Attention
 from relay.backend.kernels.delta_net import DeltaNetWeights
 from relay.backend.kernels.experts import Router
-from relay.backend.kernels.feed_forward import EXPERTS, MLP, TO_ROUTER, FeedForward
+from relay.backend.kernels.feed_forward import EXPERTS, MLP, FeedForward
 from relay.backend.kernels.forward import (
     ATTENTION,
     DELTA_NET,
@@ -28,18 +28,16 @@ from relay.backend.kernels.forward import (
     MIXER_WITHIN,
     Weights,
 )
-from relay.backend.kernels.indexer import IndexerWeights
 from relay.backend.kernels.products import MATRIX
 from relay.backend.kernels.self_attention import AttentionWeights
 from relay.backend.matrix import Matrix, is_packed, tile_for
-from relay.backend.rotary import rotary, window_rotary
+from relay.backend.rotary import rotary
 from relay.backend.tensors import read_floats
 from relay.backend.tiles.attention import attention_tiles
 from relay.backend.tiles.byte_attention import BLOCK_POSITIONS, SEGMENT_BLOCKS
 from relay.backend.tiles.compiler import Processor
-from relay.backend.tiles.indexer import ranking_tile
 from relay.model.checkpoint import Checkpoint
-from relay.model.config import GAINS_APART, Activation, Config, DeltaNet, Experts, Indexer
+from relay.model.config import Activation, Config, DeltaNet, Experts
 from relay.model.stored import Extent
 
 assert SEGMENT_POSITIONS == BLOCK_POSITIONS * SEGMENT_BLOCKS
@@ -47,12 +45,9 @@ MAX_PIECE = 256
 MAX_LOADING_THREADS = 8  # Each may hold one stored matrix in memory.
 MAX_GROUP_HEADS = 16  # Latent attention's heads are shared out to threads in such groups.
 MIXER_ROLES = {
-    ATTENTION: ("attn_q", "attn_k", "attn_v", "attn_gate", "", "", "", "", "attn_output"),
-    DELTA_NET: ("attn_qkv", "ssm_beta", "ssm_alpha", "attn_gate", "", "", "", "", "ssm_out"),
-    LATENT: (
-        *("attn_q_a", "attn_kv_a_mqa", "indexer.attn_k", "indexer.proj"),
-        *("attn_q_b", "attn_k_b", "attn_v_b", "indexer.attn_q_b", "attn_output"),
-    ),
+    ATTENTION: ("attn_q", "attn_k", "attn_v", "attn_gate", "", "", "", "attn_output"),
+    DELTA_NET: ("attn_qkv", "ssm_beta", "ssm_alpha", "attn_gate", "", "", "", "ssm_out"),
+    LATENT: ("attn_q_a", "attn_kv_a_mqa", "", "", "attn_q_b", "attn_k_b", "attn_v_b", "attn_output"),
 }
 
 
@@ -74,17 +69,11 @@ def load_weights(
     records = np.zeros((len(layers), MATRICES), MATRIX)
     for at, matrix in zip(places.values(), matrices, strict=True):
         records[at] = matrix.record[0]
-    for index, layer in enumerate(layers):
-        if config.of_layer(layer).keys_as_values:  # Multiplying twice adds under 1% to Gemma 4's products.
-            records[index, 2] = records[index, 1]
     recurrent = [layer for layer in layers if config.is_recurrent(layer)]
     attending = [layer for layer in layers if layer not in recurrent]
-    terms = max(config.query_width, config.windowed.query_width) * has_centres(
-        config
-    )  # See `kernels.balance`.
+    terms = config.query_width * has_centres(config)  # See `kernels.balance`.
     weights = Weights(
         attention=_attention_weights(checkpoint, attending, processor),
-        indexer=_indexer_weights(checkpoint, layers, processor),
         delta_net=_delta_net_weights(checkpoint, recurrent),
         feed_forward=_feed_forward(checkpoint, layers, records["outputs"][:, FEED_FORWARD:]),
         epsilon=config.norm_epsilon,
@@ -101,11 +90,6 @@ def load_weights(
         post_mixer_gains=_vectors(checkpoint, layers, "post_attention_norm.weight"),
         mlp_gains=_vectors(checkpoint, layers, "ffn_norm.weight"),
         post_mlp_gains=_vectors(checkpoint, layers, "post_ffw_norm.weight"),
-        output_scales=(
-            _vectors(checkpoint, layers, "layer_output_scale.weight").ravel()
-            if config.scaled_outputs
-            else np.ones(len(layers), np.float32)
-        ),
     )
     return weights, matrices
 
@@ -116,8 +100,7 @@ def _mixer(config: Config, layer: int) -> int:
 
 def _roles(config: Config, layer: int) -> list[str]:
     """Those of the matrices that a layer may have, in the order that `forward` takes them."""
-    experts = config.experts_of(layer)
-    suffixes = "_shexp" if experts and not experts.normed_apart else "", "_exps"
+    suffixes = "_shexp" if config.experts_of(layer) else "", "_exps"
     mlps = [f"ffn_{part}{suffix}" for suffix in suffixes for part in ("gate", "up", "down")]
     return [*MIXER_ROLES[_mixer(config, layer)], *mlps, "ffn_gate_inp"]
 
@@ -128,14 +111,14 @@ def _places(kinds: list[bool]) -> NDArray[np.int64]:
 
 
 def _vectors(checkpoint: Checkpoint, layers: Sequence[int], role: str) -> Floats:
-    """A row for each layer: its vector, if it has one, and then zeros. It is empty if none has."""
+    """A row for each layer: zeros if it has no such vector, and empty if none has."""
     names = {
         at: name for at, layer in enumerate(layers) if (name := f"blk.{layer}.{role}") in checkpoint.tensors
     }
     width = max((checkpoint.tensors[name].shape[0] for name in names.values()), default=0)
     vectors = np.zeros((len(layers), width), np.float32)
     for at, name in names.items():
-        vectors[at, : checkpoint.tensors[name].shape[0]] = read_floats(checkpoint, name)
+        vectors[at] = read_floats(checkpoint, name)
     return vectors
 
 
@@ -143,67 +126,40 @@ def _feed_forward(checkpoint: Checkpoint, layers: range, outputs: NDArray[np.int
     config, experts = checkpoint.config, checkpoint.config.experts or Experts(1, 1, False)
     used, choosing = experts.used * bool(config.experts), (experts.groups, experts.groups_used)
     corrections = _vectors(checkpoint, layers, "exp_probs_b.bias")
-    gains_apart = np.stack([_vectors(checkpoint, layers, role) for role in GAINS_APART], 1)
-    gains_apart[:, TO_ROUTER] /= np.float32(math.sqrt(config.width))
     return FeedForward(
         activation=get_args(Activation).index(config.activation),
         router=Router(used, experts.normalised, *choosing, float(experts.scale), corrections),
         shared_gates=_vectors(checkpoint, layers, "ffn_gate_inp_shexp.weight"),
         inner_floats=3 * int(max(outputs[:, MLP].max(), used * outputs[:, EXPERTS].max())),
-        epsilon=config.norm_epsilon,
-        gains_apart=gains_apart,
-        expert_scales=_vectors(checkpoint, layers, "ffn_down_exps.scale"),
     )
 
 
 def _attention_weights(checkpoint: Checkpoint, layers: list[int], processor: Processor) -> AttentionWeights:
-    config, window, growth = checkpoint.config, checkpoint.config.window, checkpoint.config.query_growth
+    config, window = checkpoint.config, checkpoint.config.window
     windowed = [config.is_windowed(layer) for layer in layers]
     factors, centres = (
-        np.zeros((len(layers), max(config.key_width, config.windowed.key_width) * has(config)), np.float32)
+        np.zeros((len(layers), config.key_width * has(config)), np.float32)
         for has in (has_factors, has_centres)
     )
     for at, layer in enumerate(layers if has_factors(config) else ()):
-        balance, own = balance_of(checkpoint, layer), slice(config.of_layer(layer).key_width)
-        factors[at, own] = balance.factors.ravel()
-        centres[at, own] = balance.centres.ravel()[: centres.shape[1]]
+        balance = balance_of(checkpoint, layer)
+        factors[at], centres[at] = balance.factors.ravel(), balance.centres.ravel()[: centres.shape[1]]
     return AttentionWeights(
         shape=_attention(config, processor),
-        window_shape=_attention(config.windowed, processor)._replace(
-            window=window.positions if window else config.context, windowed=True
-        ),
+        window=window.positions if window else config.context,
         epsilon=config.norm_epsilon,
         gated=config.gated_attention,
-        norms_whole=config.whole_qk_norm,
-        norms_values=config.value_norm,
-        growth_rate=float(growth.rate if growth else 0),
-        growth_positions=growth.positions if growth else 1,
         rotary=rotary(config, config.rope).table,
-        window_rotary=window_rotary(config).table,
-        ones=np.ones(max(config.value_width, config.windowed.value_width), np.float32),
+        window_rotary=rotary(config, window.rope if window else config.rope).table,
+        ones=np.ones(config.value_width, np.float32),
         windowed=np.array(windowed, bool),
         rotated=np.array([layer not in config.unrotated_layers for layer in layers], bool),
-        first_heads=_places(windowed) * np.where(windowed, config.windowed.key_heads, config.key_heads),
+        first_heads=_places(windowed) * config.key_heads,
         sinks=_vectors(checkpoint, layers, "attn_sinks.weight"),
         query_gains=_vectors(checkpoint, layers, f"attn_{'q_a' if config.latent else 'q'}_norm.weight"),
         key_gains=_vectors(checkpoint, layers, f"attn_{'kv_a' if config.latent else 'k'}_norm.weight"),
         key_factors=factors,
         key_centres=centres,
-    )
-
-
-def _indexer_weights(checkpoint: Checkpoint, layers: range, processor: Processor) -> IndexerWeights:
-    config, size = checkpoint.config, index_number_bytes(checkpoint.config)
-    indexer = config.indexer or Indexer(1, 1, 1)  # With no such layers, any will do.
-    return IndexerWeights(
-        tile=ranking_tile(size, indexer.heads, indexer.width, processor) if config.indexer else 0,
-        heads=indexer.heads,
-        width=indexer.width,
-        piece=math.gcd(indexer.width, MAX_PIECE) if size == 1 else 0,
-        adjacent_pairs=indexer.adjacent_pairs,
-        first_words=np.cumsum([0, *(index_key_bytes(config, layer) // 4 for layer in layers[:-1])]),
-        gains=_vectors(checkpoint, layers, "indexer.k_norm.weight"),
-        biases=_vectors(checkpoint, layers, "indexer.k_norm.bias"),
     )
 
 

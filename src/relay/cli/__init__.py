@@ -13,7 +13,6 @@ import typer
 from relay.errors import UserError, first_of
 
 _FOR_OPERATORS = (
-    "plan",
     "serve",
     "join",
     "token",

@@ -159,8 +159,7 @@ def _default_split(checkpoint: "Checkpoint", stages: int) -> list[range]:
     from relay.control.planner.settings import Settings
     from relay.control.planner.sizing import default_split
 
-    layers = checkpoint.config.layers
-    if stages > len(checkpoint.config.stage_starts):
+    if stages > (layers := checkpoint.config.layers):
         raise UserError(f"{layers} layers cannot fill {stages} stages")
     footprint = footprint_of(checkpoint, stages, is_distilled=True)
     return default_split(Settings(layers=layers, fingerprint="", stages=stages, footprint=footprint))

@@ -6,7 +6,6 @@ coordinator has it done by a process of its own, which is this module's `__main_
 
 import asyncio
 import sys
-from dataclasses import replace
 from pathlib import Path
 
 import msgspec
@@ -19,8 +18,7 @@ from relay.control.planner.footprint import footprint_of
 from relay.control.planner.settings import MOST_PAGES, Settings
 from relay.errors import UserError
 from relay.model.checkpoint import Checkpoint
-from relay.model.draft_model import DraftModel, usable_draft_model
-from relay.options import ServingOptions
+from relay.model.draft_model import usable_draft_model
 from relay.speculation.drafters.distilled.file import fitted_layers
 from relay.system.processes import PYTHON
 
@@ -50,28 +48,23 @@ async def find_facts(record: Path) -> PoolFacts:
 
 
 def planning_for(replica: Replica, checkpoint: Checkpoint, fingerprint: str = "") -> Settings:
-    serving, layout = replica.serving, replica.spec.layout
+    config, serving, layout = checkpoint.config, replica.serving, replica.spec.layout
+    speculating = serving.speculation != "off"
     draft = usable_draft_model(
         serving, checkpoint, lambda _: None
     )  # Workers tell of one that is passed over.
-    settings = planning_of(checkpoint, serving, draft, layout.stages)
-    return replace(settings, fingerprint=fingerprint, rings=layout.rings, sites=layout.sites)
-
-
-def planning_of(
-    checkpoint: Checkpoint, serving: ServingOptions, draft: DraftModel | None, stages: int
-) -> Settings:
-    config, speculating = checkpoint.config, serving.speculation != "off"
     fitted = fitted_layers(checkpoint, serving.drafter) if speculating and not draft else None
     return Settings(
         layers=config.layers,
-        fingerprint="",
-        stages=stages,
+        fingerprint=fingerprint,
+        stages=layout.stages,
+        rings=layout.rings,
         standby=serving.standby,
+        sites=layout.sites,
         capacity_pages=min(pages_for(serving.kv_cache_tokens or 0) or MOST_PAGES, MOST_PAGES),
         context_pages=pages_for(config.context),
         footprint=footprint_of(
-            checkpoint, stages, speculating=speculating, draft_model=draft, is_distilled=bool(fitted)
+            checkpoint, layout.stages, speculating=speculating, draft_model=draft, is_distilled=bool(fitted)
         ),
         first_stage_layers=fitted,
     )

@@ -4,7 +4,6 @@ Tensors go by their GGUF names, which say what a tensor does whatever the archit
 """
 
 import math
-from functools import lru_cache
 from typing import Annotated, Literal
 
 import msgspec
@@ -16,15 +15,7 @@ from relay.model.errors import CheckpointError, unsupported
 
 INT8_HEAD_MULTIPLE = 16
 WIDTH_MULTIPLE = 16
-UNTURNED = 1e20  # The divisor of a rotary pair that no position turns. It is the largest `Factor`.
 EMBEDDING, OUTPUT_NORM, OUTPUT = "token_embd.weight", "output_norm.weight", "output.weight"
-# Of `Experts.normed_apart`: before the router, before the experts, after them, and after the shared MLP.
-GAINS_APART = (
-    "ffn_gate_inp.scale",
-    "pre_ffw_norm_2.weight",
-    "post_ffw_norm_2.weight",
-    "post_ffw_norm_1.weight",
-)
 
 Shapes = dict[str, tuple[int, ...]]
 KvCacheDtype = Literal["auto", "int8"]
@@ -57,20 +48,12 @@ class Rope(Struct, frozen=True):
     scaling: Llama3Scaling | tuple[Factor, ...] | None = None  # Or divisors: one, or one for each frequency.
 
 
-class QueryGrowth(Struct, frozen=True):
-    """Queries are multiplied by `1 + rate * log(1 + position // positions)`."""
-
-    rate: Factor  # `llama_4_scaling_beta`.
-    positions: Size
-
-
-class SlidingWindow(Struct, frozen=True, omit_defaults=True):
+class SlidingWindow(Struct, frozen=True):
     """In these layers a row attends only to the last `positions`, its own included."""
 
     positions: Size
     layers: tuple[Layer, ...]
     rope: Rope
-    heads: tuple[Few, Few] | None = None  # Their own `key_heads` and `head_width`: see `Config.windowed`.
 
 
 class Experts(Struct, frozen=True, omit_defaults=True):
@@ -86,9 +69,6 @@ class Experts(Struct, frozen=True, omit_defaults=True):
     groups: Few = 1
     groups_used: Few = 1
     scale: Factor = 1.0  # Of their shares.
-    # As in Gemma 4: the router, the experts and the shared MLP each read the row through a norm of their own,
-    # and the last two's results are normed too. Each expert's share has a scale. The shared MLP has no gate.
-    normed_apart: bool = False
 
     def __post_init__(self) -> None:
         eligible = self.count // self.groups * self.groups_used
@@ -102,16 +82,6 @@ class Latent(Struct, frozen=True):
     query_rank: Size  # `q_lora_rank`.
     plain_width: Few  # Of the part of one head's query that is not rotated: `qk_nope_head_dim`.
     value_width: Few  # `v_head_dim`.
-
-
-class Indexer(Struct, frozen=True, omit_defaults=True):
-    """Makes latent attention sparse: see `backend.kernels.indexer`."""
-
-    heads: Few
-    width: Few  # Of one head.
-    chosen: Size  # `index_topk`: how many keys a row attends to at most.
-    adjacent_pairs: bool = False  # RoPE pairs neighbours, and not halves.
-    sharing: tuple[Layer, ...] = ()  # These layers have none of their own, and keep the last one's choice.
 
 
 class DeltaNet(Struct, frozen=True):
@@ -174,12 +144,6 @@ class Config(Struct, frozen=True, omit_defaults=True):
     dense_layers: tuple[Layer, ...] = ()  # These have one MLP in place of `experts`...
     dense_width: SizeOrZero = 0  # ...which is this wide.
     latent: Latent | None = None  # Then the one key head is a row's latent, followed by its rotated key.
-    query_growth: QueryGrowth | None = None
-    value_norm: bool = False  # Each head's values are normed, with no gains.
-    keys_as_values: bool = False  # One projection gives both, except in a window with heads of its own.
-    scaled_outputs: bool = False  # Each layer multiplies its output by a number of its own.
-    logit_cap: Factor | None = None  # A logit `x` becomes `cap * tanh(x / cap)`.
-    indexer: Indexer | None = None
     head: Literal["eagle3", "mtp"] | None = None  # This is no whole model: see `draft_model`.
     kv_cache_dtype: KvCacheDtype = "auto"  # No file says this: see `Checkpoint.quantized`.
 
@@ -193,22 +157,15 @@ class Config(Struct, frozen=True, omit_defaults=True):
         widths += [self.delta_net.key_width, self.delta_net.value_width] if self.delta_net else []
         widths += [self.experts.shared_width] if self.experts else []
         widths += [self.dense_width, *([self.value_width, *astuple(self.latent)] if self.latent else [])]
-        widths += [self.indexer.width] if self.indexer else []
         if any(width % WIDTH_MULTIPLE for width in widths):
             raise unsupported(f"a width that is no multiple of {WIDTH_MULTIPLE}")
         if self.heads % self.key_heads or self.head_width % 2:
             raise unsupported(f"{self.heads} heads of {self.head_width} with {self.key_heads} key heads")
         if (rotated := self.rotary_width or self.head_width) not in range(2, self.head_width + 1, 2):
             raise unsupported(f"rotating {rotated} of a head's {self.head_width} dimensions")
-        has_own_heads = self.windowed is not self  # Then that has checked the window's rope.
-        for rope in (self.rope, self.window.rope) if self.window and not has_own_heads else (self.rope,):
+        for rope in (self.rope, self.window.rope) if self.window else (self.rope,):
             if isinstance(rope.scaling, tuple) and len(rope.scaling) not in (1, rotated // 2):
                 raise unsupported(f"{len(rope.scaling)} rotary divisors for {rotated} dimensions")
-        self._check_parts(rotated)
-
-    def _check_parts(self, rotated: int) -> None:
-        if self.indexer and not (self.latent and rotated <= self.indexer.width and self.indexer_of(0)):
-            raise unsupported(f"the indexer {self.indexer}")
         if self.window and self.recurrent_layers:
             raise unsupported("a sliding window beside recurrent layers")
         if (self.latent and not self.value_width) or (self.dense_layers and not self.dense_width):
@@ -219,20 +176,12 @@ class Config(Struct, frozen=True, omit_defaults=True):
 
     @property
     def allows_int8_cache(self) -> bool:
-        return math.gcd(self.head_width, self.windowed.head_width) % INT8_HEAD_MULTIPLE == 0
+        return self.head_width % INT8_HEAD_MULTIPLE == 0
 
     @property
     def suits_int8_cache(self) -> bool:
         """Whether Relay may choose or advise it. Biases of keys can be too large for 8 bits."""
         return self.allows_int8_cache and not self.qkv_bias
-
-    @property
-    def windowed(self) -> "Config":
-        """As a windowed layer sees it: with the window's own heads, if it has any."""
-        return _with_windows_heads(self) if self.window and self.window.heads else self
-
-    def of_layer(self, layer: int) -> "Config":
-        return self.windowed if self.is_windowed(layer) else self
 
     @property
     def query_width(self) -> int:
@@ -251,19 +200,6 @@ class Config(Struct, frozen=True, omit_defaults=True):
     def experts_of(self, layer: int) -> Experts | None:
         return None if layer in self.dense_layers else self.experts
 
-    def indexer_of(self, layer: int) -> Indexer | None:
-        return None if layer in self.joined_layers else self.indexer
-
-    @property
-    def joined_layers(self) -> tuple[int, ...]:
-        """Each needs more of the layer before it than its output, so the two must be in one stage."""
-        return self.indexer.sharing if self.indexer else ()
-
-    @property
-    def stage_starts(self) -> list[int]:
-        """The layers at which a stage may begin."""
-        return [layer for layer in range(self.layers) if layer not in self.joined_layers]
-
     def is_recurrent(self, layer: int) -> bool:
         return layer in self.recurrent_layers
 
@@ -272,23 +208,18 @@ class Config(Struct, frozen=True, omit_defaults=True):
 
     def layer_shapes(self, layer: int) -> Shapes:
         """One layer's tensors. A matrix is `(outputs, inputs)`."""
-        attention = (
-            self._latent_shapes(self.latent) if self.latent else self.of_layer(layer)._attention_shapes
-        )
+        attention = self._latent_shapes(self.latent) if self.latent else self._attention_shapes
         return {
             "attn_norm.weight": (self.width,),
             **(self._delta_net_shapes if self.is_recurrent(layer) else attention),
-            **self._indexer_shapes(layer),
             "ffn_norm.weight": (self.width,),
             **self._feed_forward_shapes(layer),
             **{f"post_{name}_norm.weight": (self.width,) for name in ("attention", "ffw") if self.post_norms},
-            **({"layer_output_scale.weight": (1,)} if self.scaled_outputs else {}),
         }
 
     @property
     def _attention_shapes(self) -> Shapes:
-        outputs = {"q": self.query_width, "k": self.key_width}
-        outputs |= {} if self.keys_as_values else {"v": self.key_width}
+        outputs = {"q": self.query_width, "k": self.key_width, "v": self.key_width}
         inputs = self.width * (2 if self.head == "eagle3" else 1)
         normed = {name: outputs[name] if self.whole_qk_norm else self.head_width for name in "qk"}
         return {
@@ -312,17 +243,6 @@ class Config(Struct, frozen=True, omit_defaults=True):
             "attn_k_b.weight": (self.heads, self.value_width, latent.plain_width),
             "attn_v_b.weight": (self.heads, latent.value_width, self.value_width),
             "attn_output.weight": (self.width, self.heads * latent.value_width),
-        }
-
-    def _indexer_shapes(self, layer: int) -> Shapes:
-        if not (self.latent and (indexer := self.indexer_of(layer))):
-            return {}
-        return {
-            "indexer.attn_q_b.weight": (indexer.heads * indexer.width, self.latent.query_rank),
-            "indexer.attn_k.weight": (indexer.width, self.width),
-            "indexer.k_norm.weight": (indexer.width,),
-            "indexer.k_norm.bias": (indexer.width,),
-            "indexer.proj.weight": (indexer.heads, self.width),
         }
 
     @property
@@ -354,9 +274,6 @@ class Config(Struct, frozen=True, omit_defaults=True):
         }
         if self.biased:
             routed |= {bias_of(name): (math.prod(shape[:-1]),) for name, shape in routed.items()}
-        if experts.normed_apart:
-            routed |= dict.fromkeys(GAINS_APART, (self.width,)) | {"ffn_down_exps.scale": (experts.count,)}
-            return routed | mlp("", experts.shared_width)
         if experts.corrected:
             routed["exp_probs_b.bias"] = (experts.count,)
         elif experts.shared_width:
@@ -391,11 +308,3 @@ class Config(Struct, frozen=True, omit_defaults=True):
     @property
     def weights(self) -> int:
         return sum(map(math.prod, self.shapes.values()))
-
-
-@lru_cache(maxsize=16)  # Making a `Config` checks every field, and planners ask layer by layer.
-def _with_windows_heads(config: Config) -> Config:
-    window = config.window
-    assert window and window.heads
-    own = {"key_heads": window.heads[0], "head_width": window.heads[1], "keys_as_values": False}
-    return replace(config, rope=window.rope, window=replace(window, heads=None), **own)

@@ -102,15 +102,6 @@ def open_draft_model(
             f"{path.name} cannot draft for {served.title}: {error}. "
             "Give --draft-model a head that was trained for this model, or a small model of its family"
         ) from None
-    return _with_cache_like(served, draft)
-
-
-def as_sibling(draft: Checkpoint, served: Checkpoint) -> DraftModel:
-    """For sizing. Their tokens are not compared."""
-    return _with_cache_like(served, _sibling(draft, served, checks_tokens=False))
-
-
-def _with_cache_like(served: Checkpoint, draft: DraftModel) -> DraftModel:
     cache = served.config.kv_cache_dtype if draft.checkpoint.config.suits_int8_cache else "auto"
     return draft._replace(checkpoint=draft.checkpoint.with_cache(cache))
 
@@ -229,7 +220,6 @@ def _as_mtp(served: Checkpoint, config: Config) -> Config:
     """An MTP head is one of its model's attention layers."""
     sizes = [(each.layers, each.width, each.vocabulary) for each in (config, served.config)]
     _require(sizes[0] == sizes[1], "it is the head of a model of another size")
-    config = replace(config, indexer=config.indexer and replace(config.indexer, sharing=()))
     return replace(config, layers=1, recurrent_layers=(), delta_net=None, dense_layers=(), head="mtp")
 
 

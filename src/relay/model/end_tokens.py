@@ -10,8 +10,6 @@ END_OF_TURN = {
     "<|eom_id|>",
     "<|end_of_text|>",
     "<end_of_turn>",
-    "<turn|>",
-    "<|tool_response>",  # Gemma 4 writes it after its calls, and waits.
     "<eos>",
     "<|return|>",
     "<|call|>",

@@ -1,10 +1,8 @@
 """How a checkpoint is refused."""
 
 SUPPORTED = (
-    "Relay runs Llama, Mistral, Mixtral, Mistral 3 (Devstral 2, Ministral 3), Gemma 4, "
-    "SmolLM3, Qwen2, Qwen3, Qwen3 MoE, Qwen3.5, Qwen3.5 MoE, Qwen3 Next, "
-    "Gemma 3, gpt-oss, GLM4 MoE (4.5 to 4.7), GLM-5, MiniMax-M2, DeepSeek V3, DeepSeek V3.2, "
-    "Kimi K2 and Kimi K2.5 models, "
+    "Relay runs Llama, Mistral, SmolLM3, Qwen2, Qwen3, Qwen3 MoE, Qwen3.5, Qwen3.5 MoE, Qwen3 Next, "
+    "Gemma 3, gpt-oss, GLM4 MoE (4.5 to 4.7), MiniMax-M2, DeepSeek V3 and Kimi K2 models, "
     "from a Hugging Face folder of safetensors or a GGUF file"
 )
 

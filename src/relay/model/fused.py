@@ -6,7 +6,7 @@ No weight is read or moved: a part is the stored tensor, with a note of which ro
 import math
 
 from relay.model.config import Config
-from relay.model.errors import CheckpointError, unsupported
+from relay.model.errors import CheckpointError
 from relay.model.stored import KINDS, WIDENED_TO, Cut, StoredTensor
 
 Tensors = dict[str, StoredTensor]
@@ -58,14 +58,6 @@ def unfuse(config: Config, stored: Tensors) -> Tensors:
         ):
             tensors[name] = tensors[name]._replace(shape=shapes[name])
     return tensors
-
-
-def stacked(name: str, experts: list[StoredTensor]) -> StoredTensor:
-    """The other way round: one tensor, of experts that are stored apart."""
-    if len({expert._replace(extents=()) for expert in experts}) > 1:
-        raise unsupported(f"experts of several types or shapes in {name}")
-    extents = tuple(extent for expert in experts for extent in expert.extents)
-    return experts[0]._replace(shape=(len(experts), *experts[0].shape), extents=extents)
 
 
 def _is_in_our_order(config: Config, name: str, vector: StoredTensor) -> bool:

@@ -7,18 +7,14 @@ import glob
 import re
 import sys
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
-from itertools import islice
+from contextlib import contextmanager
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from threading import current_thread, main_thread
 from typing import Any, NamedTuple
 
 from huggingface_hub import (
     constants,
     get_cached_repo_tree,
-    get_session,
-    hf_hub_url,
     model_info,
     snapshot_download,
     try_to_load_from_cache,
@@ -32,7 +28,6 @@ from huggingface_hub.errors import (
     RevisionNotFoundError,
 )
 from huggingface_hub.file_download import repo_folder_name
-from huggingface_hub.utils import build_hf_headers, hf_raise_for_status  # type: ignore[attr-defined]
 from huggingface_hub.utils.tqdm import tqdm
 
 from relay.model.adapters import ADAPTER_CONFIG, refuse_adapter
@@ -40,14 +35,9 @@ from relay.model.checkpoint import Checkpoint, open_checkpoint, reading
 from relay.model.errors import CONVERT_A_HEAD, CheckpointError
 from relay.model.folder_tokenizer import SETTINGS, fallbacks_wanted
 from relay.model.gguf.file import HEAD_PREFIXES, model_name
-from relay.model.gguf.header import read_header
-from relay.model.gguf.missing_fields import MissingFieldsError
-from relay.model.hugging_face import INDEX, MAX_HEADER_BYTES, SMALL_FILES, shards_of
-from relay.model.outline import CONFIG, LABEL, open_outline
-from relay.model.stored import CutShortError
+from relay.model.hugging_face import INDEX, SMALL_FILES, shards_of
 
 ANSWER_S = 10.0  # The library would wait for ever for a Hub that is silent.
-HEADER_PIECE_BYTES = 2**22
 _HUB_ID = re.compile(r"(\w[\w.-]*/\w[\w.-]*)(?::([\w.-]+))?(?:@([\w./+-]+))?")
 _QUANTIZATION = re.compile(r"(?<![A-Z0-9])(?:UD-)?(?:[IT]?Q\d|B?FP?\d\d|[A-Z]{2}FP\d)\w*")
 _ADVICE: dict[type[Exception], str] = {  # The first that fits.
@@ -83,8 +73,6 @@ class HubId(NamedTuple):
 def open_from_hub(model: HubId) -> Checkpoint:
     """Raises CheckpointError."""
     snapshot = _Snapshot(model)
-    with suppress(MissingFieldsError):  # Its user supplies them beside the file.
-        _outline(snapshot)  # So that no weights are fetched in vain.
     if model.quantization:
         return open_checkpoint(_fetch_gguf(snapshot, model.quantization, wants_head=False))
     folder = _fetch_folder(snapshot)
@@ -99,11 +87,6 @@ def open_from_hub(model: HubId) -> Checkpoint:
             f"Or, if you know that the cache has the whole model, serve its folder: {folder}"
         )
     return checkpoint
-
-
-def outline_from_hub(model: HubId) -> Checkpoint:
-    """It fetches no weights. Raises CheckpointError."""
-    return _outline(_Snapshot(model))
 
 
 def fetch_from_hub(model: HubId) -> Path:
@@ -159,22 +142,6 @@ class _Snapshot:
             )
         return Path(folder)
 
-    def has_cached(self, name: str) -> bool:
-        revision = self._commit or self.model.revision
-        return isinstance(try_to_load_from_cache(self.model.repository, name, revision=revision), str)
-
-    def fetch_header(self, name: str, to: Path) -> None:
-        """Of a GGUF file, whose length shows only once it has been read."""
-        url = hf_hub_url(self.model.repository, name, revision=self._commit)
-        asking = get_session().stream("GET", url, headers=build_hf_headers(), timeout=ANSWER_S)
-        with self._explaining(), asking as reply, to.open("wb", 0) as file:
-            hf_raise_for_status(reply)
-            for piece in islice(reply.iter_bytes(HEADER_PIECE_BYTES), MAX_HEADER_BYTES // HEADER_PIECE_BYTES):
-                file.write(piece)
-                with suppress(CutShortError):
-                    read_header(to)
-                    return
-
     def listed(self) -> list[str] | None:
         """The names of all the repository's files. None offline, if the cache has no listing of them."""
         if self.silence is None:
@@ -206,8 +173,6 @@ class _Snapshot:
     def _explaining(self) -> Iterator[None]:
         try:
             yield
-        except CheckpointError:
-            raise
         except Exception as error:
             if self.silence and isinstance(error, IncompleteSnapshotError):
                 missing = re.search(r"missing \((.*?)\)\.", str(error))
@@ -228,29 +193,7 @@ def _cause(error: BaseException) -> str:
     return f"{type(error).__name__} ({first_line}){advice}"
 
 
-def _outline(snapshot: _Snapshot) -> Checkpoint:
-    if not snapshot.model.quantization:
-        _check_is_a_folder(snapshot)
-        if CONFIG not in snapshot.names:
-            raise snapshot.lacks(CONFIG)
-        held = [name for name in (CONFIG, LABEL) if name in snapshot.names]
-        return open_outline(snapshot.fetch(held) / CONFIG)
-    names = _gguf_parts(snapshot, snapshot.model.quantization, wants_head=False)
-    if snapshot.silence or all(map(snapshot.has_cached, names)):
-        return open_outline(snapshot.fetch(names) / names[0])
-    with TemporaryDirectory() as folder:
-        headers = [Path(folder, Path(name).name) for name in names]
-        for name, header in zip(names, headers, strict=True):
-            snapshot.fetch_header(name, header)
-        return open_outline(headers[0])
-
-
 def _fetch_gguf(snapshot: _Snapshot, quantization: str, *, wants_head: bool) -> Path:
-    names = _gguf_parts(snapshot, quantization, wants_head=wants_head)
-    return snapshot.complete(names) / names[0]
-
-
-def _gguf_parts(snapshot: _Snapshot, quantization: str, *, wants_head: bool) -> list[str]:
     files = sorted(file for file in map(Path, snapshot.names) if _is_in(quantization, file.name))
     if not files:
         raise snapshot.lacks(f"GGUF file in exactly {quantization}")
@@ -263,10 +206,10 @@ def _gguf_parts(snapshot: _Snapshot, quantization: str, *, wants_head: bool) -> 
         )
     first = min(files, key=lambda file: len(file.name))  # The whole file, or else the first part.
     is_whole = first.name == f"{model_name(first)}.gguf"
-    return [*map(str, [first] if is_whole else files)]
+    return snapshot.complete([*map(str, [first] if is_whole else files)]) / first
 
 
-def _check_is_a_folder(snapshot: _Snapshot) -> None:
+def _fetch_folder(snapshot: _Snapshot) -> Path:
     repository = snapshot.model.repository
     download = f"serve the FOLDER of `hf download {repository} --exclude 'adapter_*' --local-dir FOLDER`"
     refuse_adapter(repository, snapshot.listed() or snapshot.names, download)
@@ -275,10 +218,6 @@ def _check_is_a_folder(snapshot: _Snapshot) -> None:
             f"{repository} has no safetensors; if it has GGUF files, say {repository}:Q4_K_M"
             + ("" if "eagle" not in repository.lower() else f". {CONVERT_A_HEAD}")
         )
-
-
-def _fetch_folder(snapshot: _Snapshot) -> Path:
-    _check_is_a_folder(snapshot)
     folder = snapshot.fetch([*SMALL_FILES])
     with reading(folder):
         shards, fallbacks = shards_of(folder), [*fallbacks_wanted(folder)]

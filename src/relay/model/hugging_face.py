@@ -11,26 +11,22 @@ from msgspec.structs import replace
 
 from relay.model.architectures import for_hugging_face
 from relay.model.architectures.architecture import ROPE, Architecture, Fields, read_rope
-from relay.model.architectures.mistral3 import MISTRAL_SMALL
 from relay.model.architectures.yarn import with_folders_yarn
-from relay.model.config import Activation, Config, Few, Rope
+from relay.model.config import Activation, Config, Few
 from relay.model.entries import Known, TrackedEntries, harmless, typed
 from relay.model.errors import CheckpointError, unsupported
 from relay.model.folder_tokenizer import FALLBACK_FILES, TOKENIZER_FILES, FolderTokenizer
-from relay.model.fused import Tensors, fusions, stacked, unfuse
+from relay.model.fused import Tensors, fusions, unfuse
 from relay.model.known import CONFIG_FIELDS, FOLDER_TENSORS
-from relay.model.labels import Kinds, kinds_by_label
 from relay.model.stored import (
     BYTE_KINDS,
     FLOAT_KINDS,
-    KINDS,
     WIDENED_TO,
     Extent,
     Scales,
     Source,
     StoredTensor,
     cut_short,
-    refuse_cut_short,
     stored_at,
 )
 from relay.system.disk import NAME_PATTERN
@@ -44,6 +40,8 @@ LIBRARY_DEFAULTS = {"temperature": 1, "top_k": 50, "top_p": 1, "repetition_penal
 LATER_SETTINGS = ("min_p", "presence_penalty", "max_new_tokens")  # They wrote none of these.
 MTP_LAYER = re.compile(r"model\.layers\.(\d+)\.eh_proj\.weight")
 MAX_HEADER_BYTES = 100 * 2**20
+# Each tool has its own name for FP8.
+FP8_LABELS = ("fp8", "fbgemm_fp8", "float-quantized", "naive-quantized", "fp8_per_channel_per_token")
 ACTIVATIONS: dict[str, Activation] = {
     **dict.fromkeys(("silu", "swish"), "silu"),
     **dict.fromkeys(("gelu_pytorch_tanh", "gelu_python_tanh", "gelu_new", "gelu_fast"), "gelu_tanh"),
@@ -61,16 +59,15 @@ class _Entry(msgspec.Struct):
 def read_folder(folder: Path) -> Source:
     if not (fields := read_json(folder / "config.json")):
         raise unsupported(f"{folder}, which has no config.json,")
-    architecture, config = _architecture_of(fields), read_config(fields, ())
-    tokenizer = FolderTokenizer(folder, may_be_tiktoken=fields["model_type"].startswith("kimi_k2"))
+    architecture, config = for_hugging_face(fields.get("model_type")), read_config(fields, ())
+    tokenizer = FolderTokenizer(folder, may_be_tiktoken=fields["model_type"] == "kimi_k2")
     listing = list_folder(folder, tokenizer.file_name)
     generation = read_json(folder / GENERATION) or _generation_in_config(fields)
     listed = _end_of_text(fields, _nested(fields, "text_config"), generation)
     config = replace(
         config,
         end_of_text=tokenizer.end_tokens(listed, config.vocabulary),
-        tied=config.tied
-        and not _has(listing, "lm_head.weight"),  # Merged fine-tunes have their own after all.
+        tied=config.tied and "lm_head.weight" not in listing,  # Merged fine-tunes have their own after all.
     )
     small = [Extent.whole(f) for name in (*SMALL_FILES, *FALLBACK_FILES) if (f := folder / name).is_file()]
     return Source(
@@ -78,7 +75,7 @@ def read_folder(folder: Path) -> Source:
         _all_tensors(listing, architecture, config),
         (*small, *sorted({header for header, _ in listing.values()})),
         lambda: tokenizer.build(config.vocabulary),
-        architecture.with_own_template(tokenizer.chat_templates),
+        tokenizer.chat_templates,
         tokenizer.special_tokens,
         has_head="mtp.fc.weight" in listing or f"model.layers.{config.layers}.eh_proj.weight" in listing,
         generation=generation,
@@ -126,30 +123,26 @@ def list_folder(folder: Path, *also_needed: str) -> Listing:
 
 def read_config(given: Fields, end_of_text: tuple[int, ...], known: Known = CONFIG_FIELDS) -> Config:
     """Read the fields of a `config.json`. Of a multimodal model, only those of its text model."""
-    architecture = _architecture_of(given)
+    architecture = for_hugging_face(given.get("model_type"))
     fields = TrackedEntries(_flattened(given, architecture), architecture.defaults)
     if fields["model_type"] not in architecture.model_types:
         raise unsupported(f"a {fields['model_type']} within a {given['model_type']}")
     with fields.naming_faults():
-        kinds_by_label(fields)
-        config = architecture.from_hugging_face(_common_config(fields, end_of_text, architecture), fields)
+        _check_quantization(fields)
+        config = architecture.from_hugging_face(_common_config(fields, end_of_text), fields)
         config = with_folders_yarn(config, fields)
     fields.refuse_other_fields(known, architecture.known)
     return config
 
 
-def _architecture_of(given: Fields) -> Architecture:
-    if (given.get("model_type"), _nested(given, "text_config").get("model_type")) == ("mistral3", "mistral"):
-        return MISTRAL_SMALL
-    return for_hugging_face(given.get("model_type"))
+def _check_quantization(fields: Fields) -> None:
+    labels = [fields.get(f"quantization_config.{name}") for name in ("quant_algo", "format", "quant_method")]
+    is_readable = any(str(label).lower() in (*FP8_LABELS, "mxfp4") for label in labels)
+    if any(name.startswith("quantization_config.") for name in fields) and not is_readable:
+        raise unsupported(f"the quantization {next(filter(None, labels), None)!r}")
 
 
-def stated_kinds(given: Fields) -> Kinds:
-    """Those that a `config.json` says its weights are loaded in."""
-    return kinds_by_label(_flattened(given, _architecture_of(given)))
-
-
-def _common_config(fields: Fields, end_of_text: tuple[int, ...], architecture: Architecture) -> Config:
+def _common_config(fields: Fields, end_of_text: tuple[int, ...]) -> Config:
     if (activation := fields.get("hidden_act", "silu")) not in ACTIVATIONS:
         raise unsupported(f"the activation {activation!r}")
     heads = typed("num_attention_heads", fields["num_attention_heads"], Few)
@@ -164,7 +157,7 @@ def _common_config(fields: Fields, end_of_text: tuple[int, ...], architecture: A
         context=_context(fields),
         end_of_text=end_of_text,
         norm_epsilon=float(fields.get("rms_norm_eps", 1e-6)),
-        rope=Rope() if architecture.reads_own_rope else read_rope(fields),
+        rope=read_rope(fields),
         tied=fields.get("tie_word_embeddings", False),
         activation=ACTIVATIONS[activation],
     )
@@ -223,12 +216,9 @@ def _list_tensors(file: Path) -> list[tuple[str, tuple[Extent, Fields]]]:
         except msgspec.DecodeError as error:
             raise CheckpointError(f"{file} is not a safetensors file, or is damaged: {error}") from None
     header = Extent(file, 0, 8 + header_bytes)
-    return [(_in_text_model(name), (header, entry or {})) for name, entry in entries.items()]
-
-
-def _in_text_model(name: str) -> str:
-    """`transformers` saves Kimi K2.5's layers as blocks, as it does those of its vision tower."""
-    return name.replace("language_model.model.blocks.", "model.layers.").replace("language_model.", "", 1)
+    return [
+        (name.replace("language_model.", "", 1), (header, entry or {})) for name, entry in entries.items()
+    ]
 
 
 def find_all(listing: Listing, architecture: Architecture, config: Config) -> Tensors:
@@ -242,34 +232,24 @@ def find_all(listing: Listing, architecture: Architecture, config: Config) -> Te
 
 def _find(listing: Listing, architecture: Architecture, config: Config, name: str) -> StoredTensor | None:
     theirs = architecture.hugging_face_name(name) or ""
-    if "{expert}" in theirs and not _has(listing, theirs.format(expert=0)):  # They are stacked in one tensor.
+    if "{expert}" in theirs and theirs.format(expert=0) not in listing:  # They are stacked in one tensor.
         theirs = theirs.replace("{expert}.", "").removesuffix(".weight")
     if "{expert}" not in theirs:
         less_one = architecture.gains_less_one and name.endswith("norm.weight") and ".ssm_" not in name
-        tensor = locate(listing, theirs) if _has(listing, theirs) else None
+        tensor = locate(listing, theirs) if theirs in listing or f"{theirs}_blocks" in listing else None
         is_transposed = architecture.transposed_experts and name.endswith("_exps.weight")
         if tensor and is_transposed and not tensor.scales:
             tensor = tensor._replace(shape=(tensor.shape[0], *tensor.shape[:0:-1]), transposed=True)
         return tensor and tensor._replace(less_one=less_one, logarithm=name.endswith(".ssm_a"))
     assert config.experts
-    return stacked(name, [locate(listing, theirs.format(expert=at)) for at in range(config.experts.count)])
-
-
-def _has(listing: Listing, name: str) -> bool:
-    return any(name + suffix in listing for suffix in ("", "_blocks", "_packed"))
+    experts = [locate(listing, theirs.format(expert=expert)) for expert in range(config.experts.count)]
+    if len({expert._replace(extents=()) for expert in experts}) > 1:
+        raise unsupported(f"experts of several types or shapes in {name}")
+    extents = tuple(extent for expert in experts for extent in expert.extents)
+    return experts[0]._replace(shape=(len(experts), *experts[0].shape), extents=extents)
 
 
 def locate(listing: Listing, name: str) -> StoredTensor:
-    if f"{name}_packed" in listing:
-        words, units = _plain(listing, f"{name}_packed"), _plain(listing, f"{name}_scale")
-        shape = *words.shape[:-1], 8 * words.shape[-1]
-        least_inputs = KINDS["Q4_0"].weights * units.shape[-1]
-        fits = (
-            units.shape[:-1] == shape[:-1] and 0 < least_inputs <= shape[-1] and not shape[-1] % least_inputs
-        )
-        if not (fits and len(shape) > 1 and words.kind == "I32" and units.kind in FLOAT_KINDS):
-            raise CheckpointError(f"the packed weights and scales of {name} are not INT4 in groups of 32")
-        return _scaled(words._replace(kind="Q4_0", shape=shape), units)
     if f"{name}_blocks" in listing:
         blocks, units = _plain(listing, f"{name}_blocks"), _plain(listing, f"{name}_scales")
         if (blocks.kind, units.kind, blocks.shape) != ("U8", "U8", (*units.shape, 16)):
@@ -288,11 +268,7 @@ def _plain(listing: Listing, name: str) -> StoredTensor:
     if name not in listing:
         raise CheckpointError(f"the model lacks the tensor {name}")
     header, entry = listing[name][0], typed(name, listing[name][1], _Entry)
-    tensor = stored_at(
-        name, entry.dtype, entry.shape or (1,), header.file, header.stop + entry.data_offsets[0]
-    )
-    refuse_cut_short([tensor])
-    return tensor
+    return stored_at(name, entry.dtype, entry.shape or (1,), header.file, header.stop + entry.data_offsets[0])
 
 
 def _scaled(weights: StoredTensor, units: StoredTensor) -> StoredTensor:

@@ -64,23 +64,13 @@ CONFIG_FIELDS: Known = {
 FOLDER_TENSORS: Known = {
     **harmless("__metadata__"),
     **harmless("*.rotary_emb.inv_freq"),  # `transformers` too computes these anew.
-    # For rounding inputs and the KV cache to FP8.
-    **harmless("*.input_scale", "*.activation_scale", "*.k_scale", "*.v_scale"),
-    **harmless("*.weight_shape"),  # Of packed integers. Their scales and the config tell it too.
+    **harmless("*.input_scale", "*.k_scale", "*.v_scale"),  # For rounding inputs and the KV cache to FP8.
     **harmless("mtp.*"),  # See `draft_model`.
     **harmless(
         *(
             f"{within}{part}.*"
             for within in ("", "model.")
-            for part in (
-                "visual",
-                "vision_*",
-                "multi_modal_projector",
-                "mm_projector",
-                "audio_tower",
-                "embed_vision",
-                "embed_audio",
-            )
+            for part in ("visual", "vision_tower", "multi_modal_projector")
         )
     ),
 }
@@ -106,7 +96,6 @@ GGUF_OTHER_FIELDS: Known = {
     **harmless(*(f"tokenizer.ggml.{name}" for name in ("merges", "add_bos_token", "add_space_prefix"))),
     **harmless("tokenizer.ggml.normalizer.nfc", "tokenizer.ggml.*_token_id", "tokenizer.chat_template*"),
     **harmless("tokenizer.ggml.*_token_ids"),  # Ollama's, where several have one role.
-    **harmless("tokenizer.ggml.suppress_tokens"),  # A setting of generation: see `gguf.file._sampling`.
     **harmless("tokenizer.huggingface.json"),  # The same tokenizer again.
     **harmless("tokenizer.ggml.clean_spaces"),  # `transformers` never does that to a BPE's text.
     **assumed(False, "tokenizer.ggml.add_*_token", "tokenizer.ggml.remove_extra_whitespaces"),

@@ -4,9 +4,8 @@ from collections.abc import Mapping
 
 from relay.model.stored import FLOAT_KINDS, KINDS, WIDENED_TO, StoredTensor
 
-# A router is small, and its rounding would send rows to other experts. llama.cpp leaves it too. An
-# indexer's shares are the like, and its makers leave them.
-_CHOOSERS = ".ffn_gate_inp.weight", ".indexer.proj.weight"
+# A router is small, and its rounding would send rows to other experts. llama.cpp leaves it too.
+_ROUTER = ".ffn_gate_inp.weight"
 
 
 def as_q8_0(tensors: Mapping[str, StoredTensor]) -> dict[str, StoredTensor]:
@@ -30,4 +29,4 @@ QUANTIZATIONS = {"q8_0": as_q8_0, "int8": as_int8}
 
 def _may_round(name: str, tensor: StoredTensor) -> bool:
     has_whole_blocks = len(tensor.shape) > 1 and tensor.shape[-1] % KINDS[WIDENED_TO].weights == 0
-    return has_whole_blocks and not name.endswith(_CHOOSERS)
+    return has_whole_blocks and not name.endswith(_ROUTER)

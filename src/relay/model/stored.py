@@ -2,7 +2,7 @@
 
 import math
 import mmap
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from io import BufferedIOBase
 from pathlib import Path
 from typing import NamedTuple
@@ -81,7 +81,7 @@ class Cut(NamedTuple):
 
 
 class Scales(NamedTuple):
-    """Folders store them apart from quantized weights. Among our extents, each matrix's follow it."""
+    """Folders store them apart from FP8 or MXFP4 weights. Among our extents, each matrix's follow it."""
 
     kind: str
     grid: tuple[int, int]  # Each is for one block of the matrix.
@@ -138,11 +138,12 @@ def stored_at(name: str, kind: str, shape: tuple[int, ...], file: Path, start: i
     if start < 0 or not 0 < len(shape) <= MAX_DIMENSIONS or min(shape) < 0:
         raise CheckpointError(f"{name} in {file} has an impossible place or shape")
     known = KINDS | BYTE_KINDS | ({"I64": Block(1, 8)} if name == TOKEN_IDS else {})
-    known |= {"I32": Block(1, 4)} if name.endswith("_packed") else {}
     block = known.get(kind) or _decodable_block(name, kind)
     if shape[-1] % block.weights or (len(shape) == 1 and block.weights > 1):
         raise CheckpointError(f"the rows of {name} in {file} cannot be blocks of {kind}")
     stop = start + math.prod(shape) // block.weights * block.size_bytes
+    if stop > file.stat().st_size:
+        raise cut_short(file)
     tensor = StoredTensor(kind, shape, (Extent(file, start, stop),))
     return tensor if kind in known else tensor._replace(kind=WIDENED_TO, widened_from=kind)
 
@@ -159,18 +160,8 @@ def _decodable_block(name: str, kind: str) -> Block:
     return block
 
 
-class CutShortError(CheckpointError):
-    pass
-
-
-def cut_short(file: Path) -> CutShortError:
-    return CutShortError(f"{file} is cut short, at {file.stat().st_size:,} bytes: fetch it again")
-
-
-def refuse_cut_short(tensors: Iterable[StoredTensor]) -> None:
-    for extent in (extent for tensor in tensors for extent in tensor.extents):
-        if extent.stop > extent.file.stat().st_size:
-            raise cut_short(extent.file)
+def cut_short(file: Path) -> CheckpointError:
+    return CheckpointError(f"{file} is cut short, at {file.stat().st_size:,} bytes: fetch it again")
 
 
 class Source(NamedTuple):

@@ -23,8 +23,7 @@ _CHECKED_AT_ONCE = 4096  # Tokens. A call holds the interpreter's lock.
 # Those that frame tool calls and reasoning. Parsers and grammars take them for text, special or not.
 TAGS = re.compile(
     r"(</?(?:think|(?:minimax:)?tool_call|arg_key|arg_value)>|\[(?:/?THINK|TOOL_CALLS|CALL_ID|ARGS)\]"
-    r"|<\|(?:start|channel|constrain|message|end|tool_calls?_\w+)\|>|<\uff5ctool\u2581[^<>]+>|\uff5cDSML\uff5c"
-    r'|<\|(?:channel|tool_call)>|<(?:channel|tool_call|\|")\|>)'
+    r"|<\|(?:start|channel|constrain|message|end|tool_calls?_\w+)\|>|<\uff5ctool\u2581[^<>]+>)"
 )
 
 

@@ -107,10 +107,9 @@ def _as_last_served(
 def check_serving(
     checkpoint: Checkpoint, serving: ServingOptions, stages: int, tell: Callable[[str], None]
 ) -> None:
-    layers, most = checkpoint.config.layers, len(checkpoint.config.stage_starts)
-    if not 1 <= stages <= most:
-        runs = f" in {most} runs that cannot be split" if most < layers else ""
-        raise UserError(f"the model has {layers} layers{runs}, so --stages must be from 1 to {most}")
+    layers = checkpoint.config.layers
+    if not 1 <= stages <= layers:
+        raise UserError(f"the model has {layers} layers, so --stages must be from 1 to {layers}")
     if (serving.max_model_len or 0) > (context := checkpoint.config.context):
         raise UserError(f"the model's context is {context:,} tokens, so --max-model-len can be no more")
     token_bytes_of(checkpoint.tokenizer(), checkpoint.config.vocabulary)  # Or nodes would fail at each start.

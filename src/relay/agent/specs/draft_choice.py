@@ -10,7 +10,7 @@ from typing import TypeVar
 from relay.agent.host.preflight import find_draft_model, hub_id_of, may_draft
 from relay.model.checkpoint import TOY, Checkpoint, CheckpointError
 from relay.model.draft_model import open_draft_model
-from relay.model.relatives import Published, published_sibling, relative_beside
+from relay.model.relatives import published_sibling, relative_beside
 from relay.options import NO_DRAFT_MODEL, ServingOptions
 from relay.speculation.drafters.distilled.file import default_path
 from relay.system.terminal import Terminal
@@ -20,23 +20,16 @@ PATIENCE_S = 10.0  # For a sibling that is still being fetched when the model is
 Serving = TypeVar("Serving", bound=ServingOptions)
 
 
-def pinned_sibling(model: str) -> Published | None:
-    """If the model is named by a Hub id, and its own publisher has one."""
-    if not (found := hub_id_of(model)):
-        return None
-    publisher, _, name = found.repository.partition("/")
-    sibling = published_sibling(name)
-    return (
-        sibling if sibling and sibling.revision and sibling.repository.startswith(f"{publisher}/") else None
-    )
-
-
 def fetch_sibling(model: str, serving: ServingOptions, stages: int) -> Future[Path] | None:
-    """The `pinned_sibling`, in the background."""
-    if not (_is_ours_to_choose(serving, stages) and (sibling := pinned_sibling(model))):
+    """In the background, if the model is named by a Hub id and its own publisher has a pinned sibling."""
+    if not (_is_ours_to_choose(serving, stages) and (found := hub_id_of(model))):
         return None
     from relay.model.hub import HubId, fetch_from_hub
 
+    publisher, _, name = found.repository.partition("/")
+    sibling = published_sibling(name)
+    if not (sibling and sibling.revision and sibling.repository.startswith(f"{publisher}/")):
+        return None
     fetched = Future[Path]()
 
     def fetch() -> None:

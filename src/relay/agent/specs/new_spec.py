@@ -93,7 +93,7 @@ def _write(
             structs.replace(layout, stages=1, rings=None, sites=()),
             replace(serving, standby=False),
         )
-    if (layers := len(checkpoint.config.stage_starts)) < layout.stages and not asked.stages:
+    if (layers := checkpoint.config.layers) < layout.stages and not asked.stages:
         notes.say(f"{checkpoint.title} has only {layers} layers, so --stages is {layers} from now on.")
     layout = structs.replace(layout, stages=asked.stages or min(layout.stages, layers))
     is_named_by_file = serving.served_model_name is None and names == (checkpoint.name,)

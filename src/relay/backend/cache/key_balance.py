@@ -41,7 +41,7 @@ def has_factors(config: Config) -> bool:
 
 
 def balance_of(checkpoint: Checkpoint, layer: int) -> Balance:
-    config = checkpoint.config.of_layer(layer)
+    config = checkpoint.config
     role, width = "_norm.weight" if config.qk_norm else ".bias", config.head_width
     queries, keys = (
         np.resize(read_floats(checkpoint, f"blk.{layer}.attn_{name}{role}"), (config.key_heads, group, width))

@@ -21,7 +21,6 @@ from relay.backend.cache.prefault import prefault_after
 from relay.backend.drafter_slots import sketch_slot_words, slot_words
 from relay.backend.footprint import (
     head_bytes,
-    index_key_bytes,
     kv_number_bytes,
     number_bytes,
     page_heads,
@@ -70,7 +69,6 @@ class PagedCache:
         lacking_words = key_words + value_words - sketch_slot_words(config) if self.sketches_only else 0
         if self.sketches_only:
             key_words, value_words = sketch_slot_words(config), 0
-        index_words = sum(index_key_bytes(config, at) for at in layers) // 4
         self.slots = Slots(
             kv=reserve((pages, heads, 2, PAGE_SLOTS * head_bytes(config)), np.uint8),
             kv_number_bytes=kv_number_bytes(config),
@@ -83,10 +81,6 @@ class PagedCache:
             tables=np.zeros((1, 1), np.int32),
             window_kv=np.empty((0, 0, 0, 0), np.uint8),
             window_tables=np.zeros((1, 1), np.int32),
-            latents=reserve(
-                (pages, len(layers) * bool(config.indexer), PAGE_SLOTS, head_bytes(config)), np.uint8
-            ),
-            index_keys=reserve((pages, index_words, 4 * PAGE_SLOTS), np.uint8),
         )
         self.page_bytes = sum(part.shape[1] for part in self._contents) + 4 * PAGE_SLOTS * lacking_words
         self.furthest_slot = 0  # The highest slot that any sequence has ever held.
@@ -96,15 +90,7 @@ class PagedCache:
 
     @property
     def _travelling(self) -> tuple[NDArray[Any], ...]:
-        slots = self.slots
-        return (
-            slots.kv,
-            slots.latents,
-            slots.index_keys,
-            slots.outputs,
-            slots.drafter_keys,
-            slots.drafter_values,
-        )
+        return self.slots.kv, self.slots.outputs, self.slots.drafter_keys, self.slots.drafter_values
 
     @property
     def _contents(self) -> list[Bytes]:
@@ -291,7 +277,6 @@ class PagedCache:
         for page in self._open[sequence].pages[index:]:
             poison_heads(self.slots.kv[page], self.slots.kv_number_bytes, offset)
             self.slots.drafter_keys[page, :, offset:] = self.slots.drafter_values[page, offset:] = np.nan
-            self.slots.latents[page, :, offset:] = self.slots.index_keys[page, :, 4 * offset :] = POISON
             self.slots.outputs[page, offset:] = POISON
             offset = 0
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from relay.backend.cache.attachments import Attachments
 from relay.backend.cache.kv_cache import POISON, PagedCache, poison_heads
-from relay.backend.footprint import REWRITTEN_SLOTS, head_bytes, page_heads, window_capacity
+from relay.backend.footprint import REWRITTEN_SLOTS, page_heads, window_capacity
 from relay.backend.interface import PAGE_SLOTS
 from relay.backend.memory import reserve
 
@@ -35,10 +35,8 @@ class WindowCache(PagedCache):
         self._span = -(-(self.config.window.positions - 1) // PAGE_SLOTS)  # Pages seen before a row's own.
         self._kept = self._span + REWRITTEN_SLOTS // PAGE_SLOTS + 1
         # Sequences that share a page may not share its window page. Spare room takes no memory.
-        heads = page_heads(self.config.windowed, sum(map(self.config.is_windowed, self.layers)))
-        kv = reserve(
-            (2 * self.pool.capacity + 1, heads, 2, PAGE_SLOTS * head_bytes(self.config.windowed)), np.uint8
-        )
+        heads = page_heads(self.config, sum(map(self.config.is_windowed, self.layers)))
+        kv = reserve((2 * self.pool.capacity + 1, heads, *self.slots.kv.shape[2:]), np.uint8)
         self.slots = self.slots._replace(window_kv=kv)
         self._planned = window_capacity(self.config, self.capacity_slots) // PAGE_SLOTS
         self.attachments = Attachments(kv, self._soft_limit, self.page_bytes)

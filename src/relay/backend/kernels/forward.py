@@ -10,23 +10,22 @@ import numpy as np
 from numpy.typing import NDArray
 
 from relay.backend.formats import PANEL
-from relay.backend.interface import Floats, Ints, Rows
+from relay.backend.interface import Floats, Rows
 from relay.backend.kernels.delta_net import DeltaNetWeights, delta_net
 from relay.backend.kernels.feed_forward import ROUTER, FeedForward, feed_forward
-from relay.backend.kernels.indexer import IndexerWeights
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.latent_attention import latent_attention
 from relay.backend.kernels.maths import to_bfloat16
 from relay.backend.kernels.products import Matrices, multiply, plain_routes
-from relay.backend.kernels.rowwise import norm, norm_rows, row_threads
+from relay.backend.kernels.rowwise import norm, row_threads
 from relay.backend.kernels.self_attention import AttentionWeights, self_attention, store_keys
 from relay.backend.kernels.simd import LANES, load, store
 from relay.backend.kernels.slots import Slots, link_rows, locate, write_output
 from relay.backend.kernels.thread_pool import Tickets, borrowed, for_each, take_tickets, together
 from relay.backend.recurrent_plan import Recurrence
 
-# A layer's matrices: up to four into the mixer, four within it, one out of it, and then the feed-forward's.
-MIXER_WITHIN, MIXER_OUT, FEED_FORWARD = 4, 8, 9
+# A layer's matrices: up to four into the mixer, three within it, one out of it, and then the feed-forward's.
+MIXER_WITHIN, MIXER_OUT, FEED_FORWARD = 4, 7, 8
 MATRICES = FEED_FORWARD + ROUTER + 1
 ATTENTION, DELTA_NET, LATENT = range(3)  # The mixers.
 # Every thread can keep a layer of this size in its cache. Threads then share out the rows, and meet once
@@ -39,7 +38,6 @@ class Weights(NamedTuple):
     """A range's weights. Fields from `matrices` on have a row for each layer. *Gains* are norms' weights."""
 
     attention: AttentionWeights
-    indexer: IndexerWeights
     delta_net: DeltaNetWeights
     feed_forward: FeedForward
     epsilon: float
@@ -54,7 +52,6 @@ class Weights(NamedTuple):
     post_mixer_gains: Floats
     mlp_gains: Floats
     post_mlp_gains: Floats
-    output_scales: Floats
 
 
 class Step(NamedTuple):
@@ -68,7 +65,6 @@ class Step(NamedTuple):
     mixer_input: (
         Floats  # An EAGLE-3 head's mixer reads this, and not the normed row. Otherwise it has no columns.
     )
-    chosen: Ints  # The slots that each row's last indexer chose. With dense attention it has no columns.
 
 
 class Scratch(NamedTuple):
@@ -82,15 +78,18 @@ class Scratch(NamedTuple):
 
 
 @for_each
-def _add(
-    row: int, x: Floats, change: Floats, gains: Floats, epsilon: float, scale: float, rounded: bool
-) -> None:
-    """`x = (x + change) * scale`. The change is normed first if there are gains."""
+def _norm(row: int, x: Floats, gains: Floats, epsilon: float, out: Floats) -> None:
+    norm(x, row * x.shape[1], gains, epsilon, out)
+
+
+@for_each
+def _add(row: int, x: Floats, change: Floats, gains: Floats, epsilon: float, rounded: bool) -> None:
+    """`x += change`, which is normed first if there are gains."""
     start = row * x.shape[1]
     if len(gains):
         norm(change, start, gains, epsilon, change)
     for at in range(start, start + x.shape[1], LANES):
-        total = (load(x, at, LANES) + load(change, at, LANES)) * scale
+        total = load(x, at, LANES) + load(change, at, LANES)
         store(x, at, to_bfloat16(total) if rounded else total)
 
 
@@ -108,8 +107,8 @@ def new_scratch(weights: Weights, count: int, width: int) -> Scratch:
 @kernel
 def _begin_layer(weights: Weights, layer: int, step: Step, normed: Floats, threads: int) -> None:
     """As far as writing the rows' keys and values, which other rows' attention must wait for."""
-    cache, _, rows, x, projected, mixer_input, _ = step
-    norm_rows(row_threads(x, threads), len(x), (x, weights.mixer_gains[layer], weights.epsilon, normed))
+    cache, _, rows, x, projected, mixer_input = step
+    _norm(row_threads(x, threads), len(x), (x, weights.mixer_gains[layer], weights.epsilon, normed))
     read = mixer_input if mixer_input.shape[1] else normed
     multiply(weights.matrices[layer, :MIXER_WITHIN], read, plain_routes(len(x)), projected, threads)
     if weights.mixers[layer] == ATTENTION:
@@ -119,7 +118,7 @@ def _begin_layer(weights: Weights, layer: int, step: Step, normed: Floats, threa
 
 @kernel
 def _finish_layer(weights: Weights, layer: int, step: Step, scratch: Scratch, threads: int) -> None:
-    cache, recurrence, rows, x, projected, _, chosen = step
+    cache, recurrence, rows, x, projected, _ = step
     count, epsilon, few, matrices = len(x), weights.epsilon, row_threads(x, threads), weights.matrices[layer]
     normed, change, place = scratch.normed[:count], scratch.change[:count], weights.places[layer]
     mixed = scratch.mixed[: count * weights.mixed_widths[layer]].reshape(count, -1)
@@ -127,20 +126,15 @@ def _finish_layer(weights: Weights, layer: int, step: Step, scratch: Scratch, th
         delta_net(weights.delta_net, place, recurrence, projected, mixed, threads)
     elif weights.mixers[layer] == LATENT:
         own = matrices[MIXER_WITHIN:MIXER_OUT]
-        latent_attention(
-            weights.attention, weights.indexer, place, own, cache, rows, projected, chosen, mixed, threads
-        )
+        latent_attention(weights.attention, place, own, cache, rows, projected, mixed, threads)
     else:
         self_attention(weights.attention, place, cache, rows, projected, mixed, threads)
     multiply(matrices[MIXER_OUT:FEED_FORWARD], mixed, plain_routes(count), change, threads)
-    _add(few, count, (x, change, weights.post_mixer_gains[layer], epsilon, np.float32(1), False))
-    norm_rows(few, count, (x, weights.mlp_gains[layer], epsilon, normed))
-    feed_forward(
-        weights.feed_forward, layer, matrices[FEED_FORWARD:], x, normed, change, *scratch[-2:], threads
-    )
+    _add(few, count, (x, change, weights.post_mixer_gains[layer], epsilon, False))
+    _norm(few, count, (x, weights.mlp_gains[layer], epsilon, normed))
+    feed_forward(weights.feed_forward, layer, matrices[FEED_FORWARD:], normed, change, *scratch[-2:], threads)
     # A range may end after any layer, so every layer rounds its output as the wire would.
-    scale, is_rounded = weights.output_scales[layer], cache.number_bytes == 2
-    _add(few, count, (x, change, weights.post_mlp_gains[layer], epsilon, scale, is_rounded))
+    _add(few, count, (x, change, weights.post_mlp_gains[layer], epsilon, cache.number_bytes == 2))
     for row in range(count if weights.is_kept[layer] else 0):
         page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
         write_output(cache, page, offset, weights.kept_at[layer], x[row])
@@ -158,12 +152,12 @@ def _advance(weights: Weights, layers: range, step: Step, scratch: Scratch, thre
 
 @together
 def _advance_slices(weights: Weights, layer: int, step: Step, slice_rows: int, tickets: Tickets) -> None:
-    cache, recurrence, rows, x, projected, mixer_input, chosen = step
+    cache, recurrence, rows, x, projected, mixer_input = step
     start = take_tickets(tickets, slice_rows)
     while start < len(x):
         own = slice(start, start + slice_rows)
         some = Rows(rows.sequences[own], rows.slots[own], rows.parent_offsets[own])
-        part = Step(cache, recurrence, some, x[own], projected[own], mixer_input[own], chosen[own])
+        part = Step(cache, recurrence, some, x[own], projected[own], mixer_input[own])
         _advance(weights, range(layer, layer + 1), part, new_scratch(weights, len(part.x), x.shape[1]), 1)
         start = take_tickets(tickets, slice_rows)
 

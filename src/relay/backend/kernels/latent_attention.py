@@ -6,26 +6,22 @@ the second to its sum of latents. So `attention.attend` sees one wide key head, 
 
 The latent is cached before its norm's gains, which are moved likewise. It shares one scale with the rotated
 key, and with small gains would be left few bits.
-
-With an `indexer`, a row attends only to the slots that it has *chosen*, in this layer or an earlier one.
 """
 
 import numpy as np
 
-from relay.backend.interface import Floats, Ints, Rows
+from relay.backend.interface import Floats, Rows
 from relay.backend.kernels.attention import prepare_query
 from relay.backend.kernels.byte_heads import spread
-from relay.backend.kernels.indexer import IndexerWeights, choose, store_index_key
 from relay.backend.kernels.jit import inner, kernel
 from relay.backend.kernels.products import Matrices, Routes, multiply, plain_routes, routes_by_expert
-from relay.backend.kernels.rowwise import norm, rotate_neighbours, row_threads
+from relay.backend.kernels.rowwise import norm, row_threads
 from relay.backend.kernels.self_attention import AttentionWeights, self_attention
 from relay.backend.kernels.simd import LANES, load, store
-from relay.backend.kernels.slots import Slots, locate, position_of, write_head, write_key
-from relay.backend.kernels.sparse_attention import sparse_attention
+from relay.backend.kernels.slots import Slots, locate, position_of, write_head
 from relay.backend.kernels.thread_pool import for_each
 
-QUERIES, KEYS, VALUES, INDEX_QUERIES = range(4)  # Its matrices. The middle two have an expert for each head.
+QUERIES, KEYS, VALUES = range(3)  # Its matrices. The last two have an expert for each head.
 BATCH_ROWS = 32  # A row takes 1 MB on its way through DeepSeek V3's heads.
 
 
@@ -33,6 +29,14 @@ BATCH_ROWS = 32  # A row takes 1 MB on its way through DeepSeek V3's heads.
 def _copy(source: Floats, out: Floats) -> None:
     for at in range(0, len(out), LANES):
         store(out, at, load(source, at, LANES))
+
+
+@inner
+def _rotate(source: Floats, turns: Floats, out: Floats) -> None:
+    """RoPE, on pairs that are neighbours."""
+    for pair in range(turns.shape[1]):
+        a, b, cos, sin = source[2 * pair], source[2 * pair + 1], turns[0, pair], turns[1, pair]
+        out[2 * pair], out[2 * pair + 1] = a * cos - b * sin, b * cos + a * sin
 
 
 @for_each
@@ -43,16 +47,13 @@ def _store_latent(
     how, key = weights.shape, projected[row, out.shape[1] :][: weights.shape.head_width]
     norm(projected[row], 0, weights.query_gains[layer], weights.epsilon, out[row])
     norm(key, 0, weights.ones, weights.epsilon, key)
-    turns = weights.rotary[position_of(cache, rows, row)]
-    rotate_neighbours(key[how.value_width :], turns, key[how.value_width :])
+    _rotate(key[how.value_width :], weights.rotary[position_of(cache, rows, row)], key[how.value_width :])
     if how.piece:
         spread(key, how.piece)
     page, offset = locate(cache.tables, rows.sequences[row], rows.slots[row])
-    if cache.latents.shape[1]:
-        write_key(cache.latents[page, layer, offset], 4, cache.kv_number_bytes, key)
-    else:
-        place = cache.kv[page, weights.first_heads[layer]]
-        write_head(place, offset, cache.kv_number_bytes, key, key[: how.value_width])
+    write_head(
+        cache.kv[page, weights.first_heads[layer]], offset, cache.kv_number_bytes, key, key[: how.value_width]
+    )
 
 
 @for_each
@@ -74,7 +75,7 @@ def _join(
     how, (row, head), query = weights.shape, divmod(index, weights.shape.heads), out[index]
     turns = weights.rotary[position_of(cache, rows, row)]
     _copy(by_head[head * len(rows.slots) + row], query[: how.value_width])
-    rotate_neighbours(raw[index, raw.shape[1] - turns.size :], turns, query[how.value_width :])
+    _rotate(raw[index, raw.shape[1] - turns.size :], turns, query[how.value_width :])
     prepare_query(how, query)
 
 
@@ -98,13 +99,11 @@ def _routes_by_head(rows: int, heads: int) -> Routes:
 @kernel
 def latent_attention(
     weights: AttentionWeights,
-    indexer: IndexerWeights,
     layer: int,
     matrices: Matrices,
     cache: Slots,
     rows: Rows,
     projected: Floats,
-    chosen: Ints,
     out: Floats,
     threads: int,
 ) -> None:
@@ -112,17 +111,10 @@ def latent_attention(
     _store_latent(
         row_threads(projected, threads), len(out), (weights, layer, cache, rows, projected, compressed)
     )
-    chooses = matrices[INDEX_QUERIES]["outputs"] > 0
-    if chooses:
-        arguments = indexer, layer, cache, rows, weights.rotary, projected
-        store_index_key(row_threads(projected, threads), len(out), arguments)
     for start in range(0, len(out), BATCH_ROWS):
         own = slice(start, start + BATCH_ROWS)
         some = Rows(rows.sequences[own], rows.slots[own], rows.parent_offsets[own])
         count, uses = len(some.slots), len(some.slots) * how.heads
-        if chooses:
-            given = cache, some, weights.rotary, projected[own], compressed[own]
-            choose(indexer, layer, matrices[INDEX_QUERIES:], *given, chosen[own], threads)
         routes, raw = (
             _routes_by_head(count, how.heads),
             np.empty((uses, matrices[QUERIES]["outputs"] // how.heads), np.float32),
@@ -138,11 +130,9 @@ def latent_attention(
         multiply(matrices[KEYS:VALUES], plain, routes, latents, threads)
         _scale(few, uses, (latents, weights.key_gains[layer]))
         _join(few, uses, (weights, cache, some, raw, latents, queries))
-        by_row = queries.reshape(count, -1), latents.reshape(count, -1)
-        if chosen.shape[1]:
-            sparse_attention(how, layer, cache, some, chosen[own], *by_row, threads)
-        else:
-            self_attention(weights, layer, cache, some, *by_row, threads)
+        self_attention(
+            weights, layer, cache, some, queries.reshape(count, -1), latents.reshape(count, -1), threads
+        )
         _scale(few, uses, (latents, weights.key_gains[layer]))
-        multiply(matrices[VALUES:INDEX_QUERIES], latents, routes, values, threads)
+        multiply(matrices[VALUES:], latents, routes, values, threads)
         _order_by_row(few, uses, (routes, values, out[own].reshape(values.shape)))

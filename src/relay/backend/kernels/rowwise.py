@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from relay.backend.interface import Floats
 from relay.backend.kernels.jit import inner, kernel
-from relay.backend.kernels.maths import INFINITY_BITS, sigmoid
+from relay.backend.kernels.maths import INFINITY_BITS
 from relay.backend.kernels.simd import LANES, fma, load, max_lanes, maximum, splat, store, sum_lanes, to_bits
 from relay.backend.kernels.thread_pool import for_each
 
@@ -26,11 +26,6 @@ def norm(x: Floats, start: int, gains: Floats, epsilon: float, out: Floats) -> N
     scale = 1.0 / np.sqrt(np.float64(sum_lanes(squares)) / len(gains) + epsilon)
     for at in range(0, len(gains), LANES):
         store(out, start + at, load(x, start + at, LANES) * scale * load(gains, at, LANES))
-
-
-@for_each
-def norm_rows(row: int, x: Floats, gains: Floats, epsilon: float, out: Floats) -> None:
-    norm(x, row * x.shape[1], gains, epsilon, out)
 
 
 @kernel
@@ -61,28 +56,6 @@ def finite_rows(x: Floats, threads: int) -> NDArray[np.bool_]:
     finite = np.empty(len(x), np.bool_)
     _check(row_threads(x, threads), len(x), (x, finite))
     return finite
-
-
-@for_each
-def _cap(row: int, logits: Floats, cap: float) -> None:
-    for at in range(row * logits.shape[1], (row + 1) * logits.shape[1], LANES):
-        x = load(logits, at, LANES)
-        capped = fma(sigmoid(x * (2 / cap)), 2 * cap, -cap)
-        store(logits, at, fma(x, 0.0, capped))  # An infinity becomes a NaN, so that it is still caught.
-
-
-@kernel
-def cap_logits(logits: Floats, cap: float, threads: int) -> None:
-    """See `Config.logit_cap`."""
-    _cap(row_threads(logits, threads), len(logits), (logits, cap))
-
-
-@inner
-def rotate_neighbours(source: Floats, turns: Floats, out: Floats) -> None:
-    """RoPE, on pairs that are neighbours."""
-    for pair in range(turns.shape[1]):
-        a, b, cos, sin = source[2 * pair], source[2 * pair + 1], turns[0, pair], turns[1, pair]
-        out[2 * pair], out[2 * pair + 1] = a * cos - b * sin, b * cos + a * sin
 
 
 @inner

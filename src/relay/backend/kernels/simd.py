@@ -130,7 +130,6 @@ from_bits = _operation(1, _retyped("bitcast", _FLOAT), types.float32)
 to_float = _operation(1, _retyped("sitofp", _FLOAT), types.float32)
 low_bytes = _operation(1, _retyped("trunc", ir.IntType(8)), types.uint8)
 low_halves = _operation(1, _retyped("trunc", ir.IntType(16)), types.uint16)
-widened = _operation(1, _retyped("zext", _INT), types.int32)
 
 
 @intrinsic
@@ -159,21 +158,15 @@ def peek(typing: Any, array: Any, index: Any) -> Any:
     return array.dtype(array, types.intp), emit
 
 
-def _read_as(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
-    pointer = context.get_value_type(signature.return_type).as_pointer()
-    return builder.load(builder.bitcast(_address(context, builder, signature, arguments), pointer), align=1)
-
-
 @intrinsic
 def peek_as(typing: Any, array: Any, index: Any, number: Any) -> Any:
     """A number of any type, such as `np.uint16`, that starts at this element."""
-    return number.instance_type(array, types.intp, number), _read_as
 
+    def emit(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        pointer = context.get_value_type(signature.return_type).as_pointer()
+        return builder.load(builder.bitcast(_address(context, builder, signature, arguments), pointer))
 
-@intrinsic
-def load_as(typing: Any, array: Any, index: Any, number: Any) -> Any:
-    """Likewise a vector of `LANES` of them."""
-    return VectorType(number.instance_type, LANES)(array, types.intp, number), _read_as
+    return number.instance_type(array, types.intp, number), emit
 
 
 @intrinsic

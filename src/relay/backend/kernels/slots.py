@@ -9,18 +9,7 @@ from relay.backend.interface import PAGE_SLOTS, Floats, Ints, Rows
 from relay.backend.kernels.byte_heads import KEY_OFFSET, byte_scale
 from relay.backend.kernels.jit import brief, inline, inner, kernel
 from relay.backend.kernels.rounding import level, levels, scale_by_largest, scale_by_length
-from relay.backend.kernels.simd import (
-    LANES,
-    lane,
-    load,
-    load_as,
-    low_bytes,
-    low_halves,
-    peek_as,
-    store,
-    to_bits,
-    widened,
-)
+from relay.backend.kernels.simd import LANES, lane, load, low_bytes, low_halves, peek_as, store, to_bits
 from relay.backend.tiles.heads import KEYS as KEYS
 from relay.backend.tiles.heads import VALUES as VALUES
 
@@ -42,10 +31,6 @@ class Slots(NamedTuple):
     tables: Ints  # [sequence, slot // PAGE_SLOTS] is a page.
     window_kv: Bytes  # As `kv` and `tables`, for the layers that have a sliding window. Empty if none has.
     window_tables: Ints
-    # Sparse attention has these two in place of `kv`, each as `write_key` leaves it. It reads scattered
-    # slots, so a slot's bytes lie together. Its indexer reads all, so one vector scores a page.
-    latents: Bytes  # [page, layer, slot, bytes]
-    index_keys: Bytes  # [page, each word of each indexer's key, that of each slot]
 
 
 @inline
@@ -128,41 +113,6 @@ def write_head(head: Bytes, offset: int, size: int, keys: Floats, values: Floats
 
 
 @inner
-def write_key(out: Bytes, word_stride: int, size: int, key: Floats) -> None:
-    """Rounded as `write_head` would, into words that lie so many bytes apart. Any scale is the last."""
-    scale = byte_scale(key, False) if size == 1 else scale_by_length(key, 0, len(key))
-    inverse = np.float32(1) / scale
-    for at in range(len(key)):
-        to = at * size // 4 * word_stride + at * size % 4
-        if size == 1:
-            store(out, to, np.uint8(level(key[at], inverse) + KEY_OFFSET))
-        elif size == 2:
-            store(out, to, level(key[at], inverse))
-        else:
-            store(out, to, key[at])
-    if size < 4:
-        store(out, len(key) * size // 4 * word_stride, scale)
-
-
-@inner
-def unpack_key(head: Bytes, offset: int, size: int, key: Bytes, width: int, value_width: int) -> None:
-    """From `write_key`'s words into a head, whose values are the key's start. Fill its slots in order."""
-    for word in range(width * size // 4):
-        store(head[KEYS], 4 * (word * PAGE_SLOTS + offset), peek_as(key, 4 * word, np.uint32))
-    for part in range(2 * (size < 4)):
-        store(head[part], _scale_at(offset, width, size), peek_as(key, width * size, np.uint32))
-    line, shift = head[VALUES, _value_at(offset, width, size) & -4 :], 8 * (offset * size & 3)
-    for at in range(0, value_width, LANES):
-        if size == 1:
-            own = widened(load_as(key, at, np.uint8)) ^ KEY_OFFSET
-        elif size == 2:
-            own = widened(load_as(key, 2 * at, np.uint16))
-        else:
-            own = load_as(key, 4 * at, np.int32)
-        store(line, 4 * at, load_as(line, 4 * at, np.int32) + (own << shift) if shift else own)
-
-
-@inner
 def write_output(cache: Slots, page: int, offset: int, place: int, row: Floats) -> None:
     out = cache.outputs[page, offset, place * len(row) * cache.number_bytes :]
     for at in range(0, len(row), LANES):
@@ -209,12 +159,6 @@ def compact(cache: Slots, sequence: int, start: int, moved: Ints) -> None:
         move = sequence, moved[index], start + index, cache.kv_number_bytes
         _move_heads(cache.kv, cache.tables, *move)
         _move_heads(cache.window_kv, cache.window_tables, *move)
-        for layer in range(cache.latents.shape[1]):
-            for at in range(cache.latents.shape[3]):
-                cache.latents[page, layer, offset, at] = cache.latents[old_page, layer, old_offset, at]
-        for at in range(cache.index_keys.shape[1]):
-            word = peek_as(cache.index_keys[old_page, at], 4 * old_offset, np.uint32)
-            store(cache.index_keys[page, at], 4 * offset, word)
         for at in range(cache.drafter_keys.shape[1]):
             cache.drafter_keys[page, at, offset] = cache.drafter_keys[old_page, at, old_offset]
         for at in range(cache.drafter_values.shape[2]):

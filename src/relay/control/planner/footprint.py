@@ -68,7 +68,6 @@ class Footprint(NamedTuple):
     grammar_bytes: tuple[int, int] = (0, 0)  # The least that grammars need, and the most that they can use.
     drafter: DrafterMemory = DrafterMemory()
     at_an_end_bytes: int = 0  # Once only, for a stage that is both ends.
-    joined_layers: tuple[int, ...] = ()  # No stage may begin at one of these.
 
     def fixed_bytes(self, layers: range) -> int:
         """All but the KV cache and the drafter."""
@@ -179,7 +178,6 @@ def footprint_of(
         scheduling_layers=0 if is_tiny(config) else SCHEDULING_WORK / unit,
         grammar_bytes=(least_grammar_bytes(config.vocabulary), most_grammar_bytes(config.vocabulary)),
         drafter=drafter,
-        joined_layers=config.joined_layers,
     )
 
 

@@ -139,7 +139,7 @@ def _wants_drafting_machine(settings: Settings) -> bool:
         and settings.first_stage_layers is None  # A distilled drafter reads those layers' output.
         and not settings.standby
         and settings.rings in (None, 1)
-        and settings.stages < len(settings.stops)
+        and settings.stages < settings.layers
     )
 
 

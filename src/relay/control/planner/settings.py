@@ -1,6 +1,5 @@
 """What an operator and a model ask of the planner."""
 
-from bisect import bisect_right
 from dataclasses import dataclass, field, fields
 from functools import cached_property
 
@@ -33,19 +32,8 @@ class Settings:
     timing: Timing = field(default_factory=Timing, compare=False)  # It is live, and decides no size.
 
     def __post_init__(self) -> None:
-        if not 1 <= self.stages <= len(self.stops):
-            raise ValueError(
-                f"stages must be from 1 to the model's {len(self.stops)} layers, not {self.stages}"
-            )
-
-    @cached_property
-    def stops(self) -> list[int]:
-        """Where a stage's layers may stop."""
-        return [stop for stop in range(1, self.layers + 1) if stop not in self.footprint.joined_layers]
-
-    def stops_after(self, start: int, later_stages: int = 0) -> list[int]:
-        """Those that leave layers for so many more stages."""
-        return self.stops[bisect_right(self.stops, start) : len(self.stops) - later_stages]
+        if not 1 <= self.stages <= self.layers:
+            raise ValueError(f"stages must be from 1 to the model's {self.layers} layers, not {self.stages}")
 
     def __hash__(self) -> int:
         return self._hash

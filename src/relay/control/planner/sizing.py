@@ -167,7 +167,7 @@ class _Packing:
     """What machines of some sizes could hold of a model, with the least KV cache. A size of 0 is no limit."""
 
     def __init__(self, settings: Settings) -> None:
-        self._settings, self._footprint, self._layers = settings, settings.footprint, settings.layers
+        self._footprint, self._layers = settings.footprint, settings.layers
         self._pages = min(settings.least_pages, settings.capacity_pages)
         self.stops = cache(self._stops)
         # The least that the layers from each one on can take, however they are split.
@@ -179,8 +179,8 @@ class _Packing:
         processes_bytes = (len(memories) - 1) * self._footprint.process_bytes
         return sum(memories) - processes_bytes if all(memories) else math.inf
 
-    def _stops(self, memory_bytes: int, start: int) -> list[int]:
-        stops = self._settings.stops_after(start)
+    def _stops(self, memory_bytes: int, start: int) -> range:
+        stops = range(start + 1, self._layers + 1)
         return stops[: bisect_right(stops, memory_bytes or math.inf, key=partial(self._needed_bytes, start))]
 
     def _needed_bytes(self, start: int, stop: int) -> int:
@@ -237,7 +237,7 @@ def _tightest_places(memories: tuple[int, ...], settings: Settings) -> tuple[int
             for at, place in enumerate(left):
                 if stops := packing.stops(memories[place], start):
                     stop, others = (
-                        min(stops[-1], settings.stops[-1 - later_stages]),
+                        min(stops[-1], settings.layers - later_stages),
                         sizes[:at] + sizes[at + 1 :],
                     )
                     spare_bytes = room_bytes - memories[place] - packing.rest_bytes[stop]
@@ -316,7 +316,7 @@ def _search(machines: tuple[_Machine, ...], settings: Settings, pages: int, limi
         later_stages = len(machines) - stage - 1
         if not later_stages:
             return with_stage(stage, range(start, settings.layers), _Split(0, 0, 0, False, [], ()))
-        stops = settings.stops_after(start, later_stages)[::-1]  # On a tie, earlier stages take more.
+        stops = range(settings.layers - later_stages, start, -1)  # On a tie, earlier stages take more.
         options = (with_stage(stage, range(start, stop), best_from(stage + 1, stop)) for stop in stops)
         return min(options, key=lambda option: option[:-1])
 

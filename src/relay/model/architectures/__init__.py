@@ -2,14 +2,11 @@
 
 from relay.model.architectures.architecture import Architecture
 from relay.model.architectures.deepseek_v3 import DEEPSEEK_V3
-from relay.model.architectures.deepseek_v32 import DEEPSEEK_V32, GLM_DSA
 from relay.model.architectures.gemma3 import GEMMA3
-from relay.model.architectures.gemma4 import GEMMA4
 from relay.model.architectures.glm4_moe import GLM4_MOE
 from relay.model.architectures.gpt_oss import GPT_OSS
-from relay.model.architectures.llama import LLAMA, MIXTRAL
+from relay.model.architectures.llama import LLAMA
 from relay.model.architectures.minimax_m2 import MINIMAX_M2
-from relay.model.architectures.mistral3 import MISTRAL3
 from relay.model.architectures.qwen2 import QWEN2
 from relay.model.architectures.qwen3 import QWEN3
 from relay.model.architectures.qwen3_moe import QWEN3_MOE
@@ -19,8 +16,6 @@ from relay.model.errors import unsupported
 
 ARCHITECTURES = (
     LLAMA,
-    MIXTRAL,
-    MISTRAL3,
     SMOLLM3,
     QWEN2,
     QWEN3,
@@ -29,13 +24,10 @@ ARCHITECTURES = (
     QWEN35_MOE,
     QWEN3_NEXT,
     GEMMA3,
-    GEMMA4,
     GPT_OSS,
     GLM4_MOE,
     MINIMAX_M2,
     DEEPSEEK_V3,
-    DEEPSEEK_V32,
-    GLM_DSA,
 )
 
 

@@ -2,12 +2,10 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from relay.model.chat_templates import DEFAULT, Templates
 from relay.model.config import Config, Llama3Scaling, Rope
 from relay.model.entries import Known
 from relay.model.errors import unsupported
@@ -49,14 +47,6 @@ class Architecture:
     gguf_adjacent_pairs: bool = False  # llama.cpp's converter permutes this one's Q and K weights.
     gains_less_one: bool = False  # Its RMSNorm multiplies by `1 + weight`, as Gemma's does.
     transposed_experts: bool = False  # In a folder, unless they are quantized.
-    reads_own_rope: bool = False  # `from_hugging_face` does, since `read_rope` would refuse its kind.
-    may_lack_values: bool = False  # A GGUF file shows `keys_as_values` only by its last layer's tensors.
-    chat_template: Path | None = None  # For files that have none.
-
-    def with_own_template(self, templates: Templates) -> Templates:
-        if DEFAULT in templates or not self.chat_template:
-            return templates
-        return {DEFAULT: self.chat_template.read_text(encoding="utf-8"), **templates}
 
     def hugging_face_name(self, name: str) -> str | None:
         """None if it has no such tensor. Some of `names` are whole: they have no `.weight` to add."""

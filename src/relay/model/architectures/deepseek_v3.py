@@ -1,4 +1,4 @@
-"""DeepSeek V3 and R1, Kimi K2 and K2.5, and GLM-4.7-Flash: latent attention, and a mixture of experts."""
+"""DeepSeek V3 and R1, Kimi K2 and GLM-4.7-Flash: latent attention, and experts after a few plain layers."""
 
 from msgspec.structs import replace
 
@@ -81,16 +81,12 @@ def _from_hugging_face(config: Config, fields: Fields) -> Config:
 
 DEEPSEEK_V3 = Architecture(
     gguf_name="deepseek2",
-    model_types=("deepseek_v3", "kimi_k2", "kimi_k25", "glm4_moe_lite"),
+    model_types=("deepseek_v3", "kimi_k2", "glm4_moe_lite"),
     from_gguf=_from_gguf,
     from_hugging_face=_from_hugging_face,
     defaults={"head_dim": 64},  # The width over the heads means nothing here, and may be odd.
-    known={
-        **EXPERTS_KNOWN,
-        **harmless("auto_map"),  # They were published with code of their own, which `transformers` now has.
-        **harmless("ignore_index"),  # For training.
-        **harmless("use_unified_vision_chunk", "video_placeholder", "projection_*"),  # Kimi K2.5's images.
-    },
+    # They were published with code of their own, which `transformers` now has.
+    known={**EXPERTS_KNOWN, **harmless("auto_map")},
     names={
         **QWEN3_MOE.names,
         **{f"ffn_{part}_shexp": f"mlp.shared_experts.{part}_proj" for part in ("gate", "up", "down")},

@@ -11,33 +11,33 @@ LOCAL_THETA = 10_000.0
 LAYERS_OF_27B = 62
 
 
-def as_gemma(config: Config, window: SlidingWindow | None, score_divisor_squared: float) -> Config:
+def _gemma(config: Config, window: SlidingWindow | None, score_divisor_squared: float) -> Config:
     config = replace(config, qk_norm=True, post_norms=True, activation="gelu_tanh", scaled_embedding=True)
     return replace(config, window=window, score_divisor_squared=score_divisor_squared)
 
 
-def windowed_layers(config: Config, period: int) -> tuple[int, ...]:
+def _windowed(config: Config, period: int) -> tuple[int, ...]:
     return tuple(layer for layer in range(config.layers) if (layer + 1) % period)
 
 
 def _from_gguf(config: Config, fields: Fields) -> Config:
-    layers = windowed_layers(config, fields.get("attention.sliding_window_pattern", FULL_ATTENTION_EVERY))
+    layers = _windowed(config, fields.get("attention.sliding_window_pattern", FULL_ATTENTION_EVERY))
     positions, rope = (
         fields.get("attention.sliding_window"),
         Rope(fields.get("rope.freq_base_swa", LOCAL_THETA)),
     )
     # The file does not say, so like llama.cpp we know the one exception by its depth.
     divisor = config.width // config.heads if config.layers == LAYERS_OF_27B else config.head_width
-    return as_gemma(config, SlidingWindow(positions, layers, rope) if positions else None, divisor)
+    return _gemma(config, SlidingWindow(positions, layers, rope) if positions else None, divisor)
 
 
 def _from_hugging_face(config: Config, fields: Fields) -> Config:
-    usual = windowed_layers(config, fields.get("sliding_window_pattern", FULL_ATTENTION_EVERY))
+    usual = _windowed(config, fields.get("sliding_window_pattern", FULL_ATTENTION_EVERY))
     listed = layers_of_type(config, fields, "sliding_attention")
     layers = usual if listed is None else listed
     rope = read_rope(fields, f"{ROPE}sliding_attention.", "rope_local_base_freq")
     window = SlidingWindow(fields["sliding_window"], layers, rope)
-    return as_gemma(config, window, fields["query_pre_attn_scalar"])
+    return _gemma(config, window, fields["query_pre_attn_scalar"])
 
 
 GEMMA3 = Architecture(

@@ -4,7 +4,6 @@ from msgspec.structs import replace
 
 from relay.model.architectures.architecture import Architecture, Fields, rotary_share
 from relay.model.architectures.deepseek_v3 import SIGMOID
-from relay.model.architectures.llama import MIXTRALS_NAMES
 from relay.model.config import Config, Experts
 from relay.model.entries import assumed, assumed_of_each_layer, harmless
 from relay.model.errors import unsupported
@@ -43,5 +42,11 @@ MINIMAX_M2 = Architecture(
         **assumed(SIGMOID, "expert_gating_func"),
         **assumed_of_each_layer(1, "attn_type_list"),
     },
-    names={**MIXTRALS_NAMES, "exp_probs_b.bias": "block_sparse_moe.e_score_correction_bias"},
+    names={
+        "ffn_gate_inp": "block_sparse_moe.gate",
+        "exp_probs_b.bias": "block_sparse_moe.e_score_correction_bias",
+        "ffn_gate_exps": "block_sparse_moe.experts.{expert}.w1",
+        "ffn_up_exps": "block_sparse_moe.experts.{expert}.w3",
+        "ffn_down_exps": "block_sparse_moe.experts.{expert}.w2",
+    },
 )

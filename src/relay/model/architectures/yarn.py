@@ -32,14 +32,9 @@ class _Yarn(Struct):
     mscale: float = 0
     mscale_all_dim: float = 0
 
-    def usual_gain(self, config: Config) -> float:
-        """Latent attention cancels the division by `mscale_all_dim`'s gain."""
-        if not (self.mscale and self.mscale_all_dim):
-            return self._gain(1)
-        return self._gain(self.mscale) / (1 if config.latent else self._gain(self.mscale_all_dim))
-
-    def _gain(self, scale: float) -> float:
-        return 1 + 0.1 * scale * _log(max(self.factor, 1))
+    @property
+    def usual_gain(self) -> float:
+        return 1 + 0.1 * (self.mscale or 1) * _log(max(self.factor, 1))
 
 
 def with_folders_yarn(config: Config, fields: Fields) -> Config:
@@ -56,13 +51,11 @@ def with_gguf_yarn(config: Config, fields: Fields) -> Config:
         return config
     given = {name: fields.get(f"rope.scaling.{theirs}") for name, theirs in GGUF_NAMES.items()}
     if multiplier := fields.get("rope.scaling.yarn_log_multiplier"):
-        # The converter writes a tenth of DeepSeek's `mscale_all_dim`, and the whole of Mistral's.
-        scales = (10 * multiplier, 10 * multiplier) if config.latent else (1, multiplier)
-        given["mscale"], given["mscale_all_dim"] = scales
+        given["mscale"] = given["mscale_all_dim"] = 10 * multiplier
     yarn = _parsed(given, config)
     # llama.cpp's converter writes either of two things here. We can tell which only if it is the usual
     # gain, or cancels that.
-    either = fields.get("rope.scaling.yarn_attn_factor", usual := yarn.usual_gain(config))
+    either = fields.get("rope.scaling.yarn_attn_factor", usual := yarn.usual_gain)
     if math.isclose(either, usual, rel_tol=FLOAT32_TOLERANCE):
         return _with_yarn(config, yarn)
     if math.isclose(either * usual, 1, rel_tol=FLOAT32_TOLERANCE):
@@ -80,11 +73,13 @@ def _parsed(given: Fields, config: Config) -> _Yarn:
 def _with_yarn(config: Config, yarn: _Yarn) -> Config:
     # DeepSeek's `mscale_all_dim` gives the gain to whole scores. Other models' goes to what is rotated.
     is_whole = yarn.mscale == yarn.mscale_all_dim > 0 and not yarn.attention_factor and yarn.attn_factor == 1
-    if (config.latent and not is_whole) or (config.window and config.window.rope != config.rope):
+    if (not is_whole if config.latent else yarn.mscale) or (
+        config.window and config.window.rope != config.rope
+    ):
         raise unsupported("YaRN on only some of a model's scores")
     if yarn.attention_factor and yarn.attn_factor != 1:
         raise unsupported("YaRN with both an attention_factor and an attn_factor")
-    gain = yarn.attention_factor or yarn.usual_gain(config) * yarn.attn_factor
+    gain = yarn.attention_factor or yarn.usual_gain * yarn.attn_factor
     rope = Rope(config.rope.theta, _divisors(yarn, config))
     config = replace(config, rope=rope, window=config.window and replace(config.window, rope=rope))
     # Models' makers advise adding YaRN's fields, and leaving the stated context as it was.

@@ -3,7 +3,6 @@
 import re
 import struct
 from collections.abc import Iterable
-from itertools import takewhile
 from pathlib import Path
 from typing import Any
 
@@ -14,17 +13,17 @@ from relay.model.architectures import for_gguf
 from relay.model.architectures.architecture import Architecture, Fields
 from relay.model.architectures.yarn import with_gguf_yarn
 from relay.model.chat_templates import DEFAULT, by_name
-from relay.model.config import OUTPUT, UNTURNED, Config, Rope
+from relay.model.config import OUTPUT, Config, Rope
 from relay.model.end_tokens import end_tokens
 from relay.model.entries import TrackedEntries, harmless, typed
 from relay.model.errors import CheckpointError, lacks_field, unsupported
-from relay.model.fused import Tensors, stacked, unfuse
+from relay.model.fused import Tensors, unfuse
 from relay.model.gguf.header import Header, read_header
 from relay.model.gguf.missing_fields import SUFFIX, refuse_missing, with_supplied
 from relay.model.gguf.tokenizer import build_tokenizer, special_tokens
 from relay.model.gguf.vocabulary import CONTROL, vocabulary_in
 from relay.model.known import GGUF_OTHER_FIELDS, GGUF_SHAPE_FIELDS
-from relay.model.stored import Extent, Source, StoredTensor, refuse_cut_short
+from relay.model.stored import Extent, Source, StoredTensor
 
 ROPE_DIVISORS = "rope_freqs.weight"
 SAMPLING_NAMES = {"temp": "temperature", "penalty_repeat": "repetition_penalty"}
@@ -32,7 +31,6 @@ HEAD_PREFIXES = ("mtp-", "eagle3-", "dflash-", "dspark-")  # As llama.cpp's conv
 ACCESSORIES = ("imatrix", "mmproj", "clip-vision")  # Of `general.type`.
 FOR_EACH_LAYER = ("attention.head_count", "attention.head_count_kv", "feed_forward_length")
 BLOCK_TENSOR = re.compile(r"blk\.(\d+)\.(\w+)(.*)")
-FIRST_EXPERT = re.compile(r"(blk\.\d+\.ffn_(?:gate|up|down))\.0\.weight")
 PART_NAME = re.compile(r"(.*)-\d{5}-of-(\d{5})\.gguf")
 
 
@@ -70,18 +68,18 @@ def _is_accessory(file: Path) -> bool:
     return fields.get("general.type") in ACCESSORIES or fields.get("general.architecture") == "clip"
 
 
-def read_gguf(path: Path, *, has_weights: bool = True) -> Source:
-    """`path` may be any of the parts. Without weights, each may end after its header."""
-    fields, tensors, header_extents = read_parts(path, has_weights=has_weights)
+def read_gguf(path: Path) -> Source:
+    """`path` may be any of the parts."""
+    fields, tensors, header_extents = read_parts(path)
     architecture = for_gguf(fields["general.architecture"])
     refuse_missing(fields, supplement_of(path))
     config = read_config(architecture, fields, tensors)
-    if (divisors := tensors.pop(ROPE_DIVISORS, None)) and has_weights:
+    if divisors := tensors.pop(ROPE_DIVISORS, None):
         config = with_divisors(config, divisors)
         header_extents += divisors.extents
     has_head = f"blk.{config.layers}.nextn.eh_proj.weight" in tensors
     blocks = int(fields[f"{architecture.gguf_name}.block_count"])
-    tensors = unfuse(config, own_layers(_with_experts_stacked(tensors), architecture, config.layers, blocks))
+    tensors = unfuse(config, own_layers(tensors, architecture, config.layers, blocks))
     # A tensor that we would not use means arithmetic that we do not have.
     if extra := tensors.keys() - config.shapes.keys():
         raise unsupported(f"a model with the tensor {min(extra)}")
@@ -97,7 +95,7 @@ def read_gguf(path: Path, *, has_weights: bool = True) -> Source:
         return build_tokenizer(vocabulary_in(read_header(header_extents[0].file).fields))
 
     named = {DEFAULT: fields.get("tokenizer.chat_template"), **under("tokenizer.chat_template.", fields)}
-    templates = architecture.with_own_template(by_name(named, path))
+    templates = by_name(named, path)
     specials = special_tokens(vocabulary_in(fields))
     return Source(
         config, tensors, header_extents, tokenizer, templates, specials, has_head, _sampling(fields)
@@ -106,8 +104,7 @@ def read_gguf(path: Path, *, has_weights: bool = True) -> Source:
 
 def _sampling(fields: Fields) -> Fields:
     """As in the `generation_config.json` that they came from, before they were rounded to float32."""
-    suppressed = fields.get("tokenizer.ggml.suppress_tokens")
-    return ({"suppress_tokens": suppressed} if suppressed else {}) | {
+    return {
         SAMPLING_NAMES.get(name, name): round(value, 6) if isinstance(value, float) else value
         for name, value in under("general.sampling.", fields).items()
     }
@@ -120,8 +117,6 @@ def read_config(architecture: Architecture, fields: Fields, tensors: Tensors) ->
     with shape.naming_faults():
         config = architecture.from_gguf(common_config(shape, vocabulary_in(fields), tensors), shape)
         config = with_gguf_yarn(config, shape)
-    if architecture.may_lack_values:
-        config = replace(config, keys_as_values=f"blk.{config.layers - 1}.attn_v.weight" not in tensors)
     shape.refuse_other_fields(GGUF_SHAPE_FIELDS, architecture.known)
     return config
 
@@ -132,7 +127,7 @@ def _with_lists_collapsed(shape: Fields) -> Fields:
     return {**shape, **{name: each[0] for name, each in lists.items() if len(set(each)) == 1}}
 
 
-def read_parts(path: Path, *, has_weights: bool = True) -> tuple[Fields, Tensors, tuple[Extent, ...]]:
+def read_parts(path: Path) -> tuple[Fields, Tensors, tuple[Extent, ...]]:
     """The model's metadata, all its parts' tensors, and where their headers lie."""
     headers, supplement = _headers(path), supplement_of(path)
     if headers[0].fields.get("general.type") == "adapter":
@@ -145,22 +140,10 @@ def read_parts(path: Path, *, has_weights: bool = True) -> tuple[Fields, Tensors
     tensors = {name: tensor for header in headers for name, tensor in header.tensors.items()}
     if len(tensors) < sum(len(header.tensors) for header in headers):
         raise CheckpointError(f"two parts of {path} hold the same tensor")
-    if has_weights:
-        refuse_cut_short(tensors.values())
     extents = [header.extent for header in headers]
     if supplement.is_file():  # So that joiners are sent it.
         extents.append(Extent.whole(supplement))
     return with_supplied(headers[0].fields, supplement), tensors, tuple(extents)
-
-
-def _with_experts_stacked(tensors: Tensors) -> Tensors:
-    """Mixtral's first files have a tensor for each expert."""
-    left = dict(tensors)
-    for stem in (first[1] for name in tensors if (first := FIRST_EXPERT.fullmatch(name))):
-        names = takewhile(tensors.__contains__, map(f"{stem}.{{}}.weight".format, range(len(tensors))))
-        if (whole := f"{stem}_exps.weight") not in tensors:  # Or else its parts are refused as extra.
-            left[whole] = stacked(whole, [left.pop(name) for name in names])
-    return left
 
 
 def with_adjacent_pairs(tensors: Tensors) -> Tensors:
@@ -210,9 +193,9 @@ def common_config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, St
     return Config(
         layers=shape["block_count"] - shape.get("nextn_predict_layers", 0),
         width=shape["embedding_length"],
-        mlp_width=shape.get("expert_feed_forward_length") or _of_last_layer(shape["feed_forward_length"]),
+        mlp_width=shape.get("expert_feed_forward_length") or shape["feed_forward_length"],
         heads=heads,
-        key_heads=_of_last_layer(shape.get("attention.head_count_kv", heads)),
+        key_heads=shape.get("attention.head_count_kv", heads),
         head_width=head_width,
         vocabulary=len(tokens),
         context=shape["context_length"],
@@ -224,11 +207,6 @@ def common_config(shape: Fields, tokenizer_fields: Fields, tensors: dict[str, St
         qk_norm=any(name.endswith(".attn_q_norm.weight") for name in tensors),
         rotary_width=None if rotary_width == head_width else rotary_width,
     )
-
-
-def _of_last_layer(size: int | list[int]) -> int:
-    """A size may be listed by layer. If another layer's differs, so do its tensors' shapes."""
-    return size[-1] if isinstance(size, list) else size
 
 
 def _rope(shape: Fields) -> Rope:
@@ -245,5 +223,4 @@ def with_divisors(config: Config, tensor: StoredTensor) -> Config:
     if config.rope.scaling:
         raise unsupported(f"{ROPE_DIVISORS} beside another rotary scaling")
     [contents] = tensor.read(tensor.size_bytes)
-    divisors = tuple(min(each, UNTURNED) for each in struct.unpack(f"<{tensor.shape[0]}f", contents))
-    return replace(config, rope=Rope(config.rope.theta, divisors))
+    return replace(config, rope=Rope(config.rope.theta, struct.unpack(f"<{tensor.shape[0]}f", contents)))

@@ -61,7 +61,6 @@ class _Cursor:
 
 
 def read_header(file: Path) -> Header:
-    """The file may end there."""
     if not file.stat().st_size:
         raise cut_short(file)
     with file.open("rb") as stream, mmap.mmap(stream.fileno(), 0, access=mmap.ACCESS_READ) as data:

@@ -7,12 +7,10 @@ import json
 from pathlib import Path
 
 from relay.model.architectures.architecture import Fields
-from relay.model.entries import typed
 from relay.model.errors import CheckpointError
 from relay.system.user_files import read_json
 
 SUFFIX = ".fields.json"
-GLM_5_2_CONTEXT = 2**20  # It was the first whose layers share indexers, and the first with such a context.
 
 
 class MissingFieldsError(CheckpointError):
@@ -51,12 +49,8 @@ def refuse_missing(fields: Fields, supplement: Path) -> None:
 def _needed(fields: Fields) -> dict[str, str]:
     """Those whose absence does not mean a default, each with its name in `config.json`."""
     architecture, needed = fields["general.architecture"], dict[str, str]()
-    if architecture in ("deepseek2", "deepseek32"):
+    if architecture == "deepseek2":
         needed |= {"expert_group_count": "n_group", "expert_group_used_count": "topk_group"}
-    context = "glm-dsa.context_length"
-    may_share = architecture == "glm-dsa" and typed(context, fields.get(context, 0), int) >= GLM_5_2_CONTEXT
-    if may_share and "glm-dsa.attention.indexer.types" not in fields:
-        needed |= {f"attention.indexer.{name}": f"index_{name}" for name in ("topk_freq", "skip_topk_offset")}
     has_yarn = fields.get(f"{architecture}.rope.scaling.type") == "yarn"
     if has_yarn and fields.get("tokenizer.ggml.pre") == "kimi-k2":  # Kimi K2 does not use YaRN's default.
         needed["rope.scaling.yarn_beta_fast"] = "beta_fast"

@@ -4,7 +4,7 @@ import base64
 
 from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
 
-from relay.model.errors import CheckpointError, lacks_field
+from relay.model.errors import CheckpointError
 from relay.model.gguf.vocabulary import CONTROL, NORMAL, PREFIX, UNKNOWN, USER_DEFINED, Fields
 from relay.model.token_bytes import piece_of
 
@@ -77,9 +77,7 @@ def build_tokenizer(fields: Fields) -> Tokenizer:
         # `tokenizers` keeps one id for each text, so what the model meant by the other would vanish.
         if vocabulary[text] != token and fields["token_type"][token] in (NORMAL, USER_DEFINED):
             raise CheckpointError(f"the GGUF tokenizer has {text!r} as both {token} and {vocabulary[text]}")
-    if "model" not in fields:
-        raise lacks_field(PREFIX + "model")
-    is_sentencepiece = fields["model"] in ("llama", "gemma4")
+    is_sentencepiece = fields["model"] == "llama"
     tokenizer = _sentencepiece(fields, vocabulary) if is_sentencepiece else _byte_level(fields, vocabulary)
     added = [
         AddedToken(text, special=kind != USER_DEFINED, normalized=False)
@@ -153,12 +151,9 @@ def _merges(best_first: list[str], vocabulary: dict[str, int]) -> list[tuple[str
 
 
 def _sentencepiece(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
-    if fields["model"] == "gemma4":
-        merges = _listed_merges(fields["merges"], vocabulary)
-    else:
-        merges = _merges(sorted(vocabulary, key=lambda text: -fields["scores"][vocabulary[text]]), vocabulary)
+    merges = _merges(sorted(vocabulary, key=lambda text: -fields["scores"][vocabulary[text]]), vocabulary)
     tokenizer = Tokenizer(models.BPE(vocabulary, merges, byte_fallback=True))
-    prefixed = fields.get("add_space_prefix", fields["model"] != "gemma4")
+    prefixed = fields.get("add_space_prefix", True)
     tokenizer.normalizer = normalizers.Sequence(
         [normalizers.NFC()] * fields.get("normalizer.nfc", False)
         + [normalizers.Prepend(SPACE)] * prefixed

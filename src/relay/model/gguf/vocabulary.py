@@ -41,6 +41,4 @@ def vocabulary_in(file_fields: Mapping[str, Any]) -> Fields:
     fields = {n: value for n, value in fields.items() if not n.endswith("_token_id") or 0 <= value < count}
     if fields.get("model") == "llama" and count > SENTENCEPIECES_BOS:
         fields.setdefault("bos_token_id", SENTENCEPIECES_BOS)
-    if fields.get("model") == "gemma4":  # Its first files deny this by mistake. llama.cpp overrules them too.
-        fields["add_bos_token"] = True
     return fields

@@ -306,8 +306,7 @@ def supervise(options: Options, terminal: Terminal) -> Iterator[Supervisor]:
     model, hub_id = on_this_machine(options.model, terminal)
     options = replace(options, model=model, served_model_name=options.served_model_name or hub_id)
     checkpoint = _open_model(options)
-    most_stages = len(checkpoint.config.stage_starts)
-    stages = min(len(profile.sites), most_stages) if options.stages is None else options.stages
+    stages = min(len(profile.sites), checkpoint.config.layers) if options.stages is None else options.stages
     options = with_draft_model(options, checkpoint, stages, terminal)
     check_api(options)
     check_serving(checkpoint, options, stages, terminal.say)

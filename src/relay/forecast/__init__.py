@@ -1,1 +1,0 @@
-"""What `relay plan` works out, with no cluster and no weights: what fits, and how fast it would run."""
