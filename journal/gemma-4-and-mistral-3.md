@@ -1,5 +1,7 @@
 # Gemma 4 and Mistral 3
 
+*This was never released. Its code is [in a patch](unreleased-features.md).*
+
 **Mixtral, Devstral 2 and Gemma 4 are options of the one layer, and none needed a new mixer or a new kind of cache.** Gemma 4's two shapes of head
 fit the two pools of pages that windows already had. Its calls are turned into JSON by one small machine, which the parser and the grammar share.
 None of the three has met trained weights. Gemma 4 E2B and E4B are refused.

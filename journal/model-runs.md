@@ -144,7 +144,7 @@ The KV cache takes 79 KB a token for DeepSeek V3.2 and 100 KB for GLM-5, with th
 | its sparse attention | 4.3 | 4.1 | 4.7 | 8.0 |
 | DeepSeek V3's dense attention | 3.4 | 12 | 46 | 209 |
 
-That is on two threads of an Ice Lake Xeon, by `python -m experiments.sparse_attention`. [The journal](sparse-attention.md) has the design.
+That is on two threads of an Ice Lake Xeon, by `python -m experiments.sparse_attention`. [The journal](sparse-attention.md) has the design, whose code is now [a patch](unreleased-features.md).
 
 - From GLM-5.2 on, most layers use the choice of an earlier one, and a stage begins only at a layer with an indexer. So a ring has at most 21 stages, and a machine must hold four layers.
 - DeepSeek V3.2 has no chat template, so Relay brings one that writes what DeepSeek's program does. It thinks only if the request asks.

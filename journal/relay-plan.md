@@ -1,5 +1,7 @@
 # `relay plan`
 
+*This was never released. Its code is [in a patch](unreleased-features.md).*
+
 **The aim was 10% on memory and 30% on speed, for three new shapes. [On four machines](#on-four-machines) the forecast came near it, and did not meet it in every case.**
 With `--poll`, memory was within 6%, and speed within 30% in ten of eleven loads; the mixture's 16 streams were 32% off. Without it, hosts took up to a third of a
 machine's time: three of nine speeds missed, by up to 53%, and memory was up to 11% short. With all stages [on one host](#against-real-rings), many streams were 29 to 116% too fast.

@@ -1,5 +1,7 @@
 # Sparse attention
 
+*This was never released. Its code is [in a patch](unreleased-features.md).*
+
 **A row's chosen slots are gathered into a short sequence, and the ordinary kernel attends to that.** After 131,072 tokens, a row of DeepSeek V3.2's shape then takes
 a 26th of the time of dense attention, and its KV cache takes 56% of the memory. At 2,048 tokens, where nothing is left out, attention is 30 to 80% slower than dense. No trained weights were to be had.
 

@@ -1,5 +1,7 @@
 # The new models, files as people have them, and `relay plan`
 
+*This was never released. Its code is [in a patch](../unreleased-features.md).*
+
 No stream was wrong or cut, and every bill was exact. Five bugs were found and mended: [S2080](../bugs/s2080-a-file-could-end-gemmas-string.md),
 [W2081](../bugs/w2081-early-gemma-4-files-lost-their-first-token.md), [H2082](../bugs/h2082-nvidias-label-was-not-read.md),
 [H2083](../bugs/h2083-mistral-small-3-was-refused.md) and [H2084](../bugs/h2084-plan-outgrew-a-small-machine.md).

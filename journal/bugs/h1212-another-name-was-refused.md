@@ -12,7 +12,7 @@ Each thing was known by one name.
 
 ## Fix
 
-`model/gguf/tokenizer.py` lists every name that llama.cpp gives to a pattern that we have, and `model/labels.py` the labels of FP8. `swish` and `gelu_new` are read as what they are. The new names of splits were checked against llama.cpp's patterns, and not on their models' own vocabularies.
+`model/gguf/tokenizer.py` lists every name that llama.cpp gives to a pattern that we have, and `model/hugging_face.py` the labels of FP8. `swish` and `gelu_new` are read as what they are. The new names of splits were checked against llama.cpp's patterns, and not on their models' own vocabularies.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # H2082: NVIDIA's NVFP4 models were refused only after their download, and planned as BF16
 
-State: mended.
+State: mended, in code that was never released and is now [a patch](../unreleased-features.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # H2083: Folders of Mistral Small 3.1 and 3.2 were refused
 
-State: mended.
+State: mended, in code that was never released and is now [a patch](../unreleased-features.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # H2084: `relay plan` could take more memory than its machine has
 
-State: mended.
+State: mended, in code that was never released and is now [a patch](../unreleased-features.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # W2081: With an early GGUF file of Gemma 4, a completion's prompt lacked its first token
 
-State: mended.
+State: mended, in code that was never released and is now [a patch](../unreleased-features.md).
 
 ## How it showed
 

@@ -17,4 +17,4 @@ The reference refuses as start-up does. Relay itself never chooses the cache for
 
 ## Cost
 
-Such a sibling, or teacher, has a cache of twice the size even if its biases are small. `relay plan` reads no weights, so it cannot foresee the refusal.
+Such a sibling, or teacher, has a cache of twice the size even if its biases are small.

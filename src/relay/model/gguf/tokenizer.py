@@ -77,6 +77,8 @@ def build_tokenizer(fields: Fields) -> Tokenizer:
         # `tokenizers` keeps one id for each text, so what the model meant by the other would vanish.
         if vocabulary[text] != token and fields["token_type"][token] in (NORMAL, USER_DEFINED):
             raise CheckpointError(f"the GGUF tokenizer has {text!r} as both {token} and {vocabulary[text]}")
+    if "model" not in fields:
+        raise lacks_field(PREFIX + "model")
     is_sentencepiece = fields["model"] == "llama"
     tokenizer = _sentencepiece(fields, vocabulary) if is_sentencepiece else _byte_level(fields, vocabulary)
     added = [
