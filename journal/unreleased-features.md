@@ -1,7 +1,7 @@
 # Features that were left out of 0.8
 
 **`relay plan`, six families of models and INT4 folders were written after 0.7, and are kept only as [a patch](patches/plan-and-new-architectures.patch).**
-0.8 is a release of fixes. These came to over 4,000 lines with their tests, none of the models had run with trained weights, and the one check of them from outside
+0.8 is a release of fixes. These came to nearly 4,000 lines with their tests, none of the models had run with trained weights, and the one check of them from outside
 [found five bugs](audits/models-0.7.md). Each such model is refused by name, as in 0.7.
 
 | in the patch | its design |
