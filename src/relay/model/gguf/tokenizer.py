@@ -4,7 +4,7 @@ import base64
 
 from tokenizers import AddedToken, Regex, Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
 
-from relay.model.errors import CheckpointError
+from relay.model.errors import CheckpointError, lacks_field
 from relay.model.gguf.vocabulary import CONTROL, NORMAL, PREFIX, UNKNOWN, USER_DEFINED, Fields
 from relay.model.token_bytes import piece_of
 
