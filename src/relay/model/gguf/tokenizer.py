@@ -79,7 +79,7 @@ def build_tokenizer(fields: Fields) -> Tokenizer:
             raise CheckpointError(f"the GGUF tokenizer has {text!r} as both {token} and {vocabulary[text]}")
     if "model" not in fields:
         raise lacks_field(PREFIX + "model")
-    is_sentencepiece = fields["model"] in ("llama", "gemma4")
+    is_sentencepiece = fields["model"] == "llama"
     tokenizer = _sentencepiece(fields, vocabulary) if is_sentencepiece else _byte_level(fields, vocabulary)
     added = [
         AddedToken(text, special=kind != USER_DEFINED, normalized=False)
@@ -153,12 +153,9 @@ def _merges(best_first: list[str], vocabulary: dict[str, int]) -> list[tuple[str
 
 
 def _sentencepiece(fields: Fields, vocabulary: dict[str, int]) -> Tokenizer:
-    if fields["model"] == "gemma4":
-        merges = _listed_merges(fields["merges"], vocabulary)
-    else:
-        merges = _merges(sorted(vocabulary, key=lambda text: -fields["scores"][vocabulary[text]]), vocabulary)
+    merges = _merges(sorted(vocabulary, key=lambda text: -fields["scores"][vocabulary[text]]), vocabulary)
     tokenizer = Tokenizer(models.BPE(vocabulary, merges, byte_fallback=True))
-    prefixed = fields.get("add_space_prefix", fields["model"] != "gemma4")
+    prefixed = fields.get("add_space_prefix", True)
     tokenizer.normalizer = normalizers.Sequence(
         [normalizers.NFC()] * fields.get("normalizer.nfc", False)
         + [normalizers.Prepend(SPACE)] * prefixed
