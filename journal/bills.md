@@ -75,6 +75,6 @@ Sums become today's rows. Every other old row is packed inside one, at its old v
 
 `tests/migrations/old_accounts/write_0_6.py` has 0.6 serve five days of resumes, retries, hang-ups and carried streams on three gateways, with a closed day and copies through 0.5's pages. Over 12 seeds, all 912 mergers of their folders, from the files or from the spares, gave 0.6's totals for every day.
 
-We first expected one total for each set of folders, and were wrong. Around a closed day, 0.6's own total depends on the order in which copies meet, and on whether they come from the spare: 1,634, 1,668 or 1,810 tokens for one day. The migration of 0.7 gave what 0.6 would from the same order; it now [uses every copy's lines](bugs/w3020-migrated-total-depended-on-order.md).
+We first expected one total for each set of folders, and were wrong. Around a closed day, 0.6's own total depends on the order in which copies meet, and on whether they come from the spare: 1,634, 1,668 or 1,810 tokens for one day. The migration of 0.7 gave what 0.6 would from the same order; it now [uses every copy's lines](bugs/w3210-migrated-total-depended-on-order.md).
 
 A file of 129 MB, with 90,000 sums and 220,000 lines, took 42 s of processor time to convert. Its first total then took 10 s, where each of 0.6's took 4 s, and later ones take 1.3 s.

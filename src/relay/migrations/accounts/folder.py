@@ -81,7 +81,7 @@ def _restore(folder: Path) -> None:
 
 
 def _old_spare(folder: Path, tags: Mapping[str, str]) -> Iterator[Page]:
-    """Up to any damage. A spare of today's gives none. It extends the file's copies, which have these tags."""
+    """Up to any damage. A spare of today's gives none. It extends the file's copies, by their tags."""
     own_tag = secrets.token_hex(_TAG_BYTES)
     with suppress(msgspec.DecodeError):
         for packed, _ in packed_pages(folder / SPARE_FILE):

@@ -1,4 +1,4 @@
-# W3020: A total of 0.6's usage depended on the order in which its copies met
+# W3210: A total of 0.6's usage depended on the order in which its copies met
 
 State: mended
 

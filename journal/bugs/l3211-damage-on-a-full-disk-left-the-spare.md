@@ -1,4 +1,4 @@
-# L3021: Accounts that were damaged on a full disk were not restored from their spare copy
+# L3211: Accounts that were damaged on a full disk were not restored from their spare copy
 
 State: mended
 
