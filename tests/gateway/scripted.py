@@ -16,7 +16,6 @@ from relay.front.prompt.served_model import ServedModel
 from relay.front.reply.choice import make_choices
 from relay.front.reply.receipts import Receipts
 from relay.front.request.admission import AdmissionControl
-from relay.front.request.truncation import fitted
 from relay.front.request_handler import RequestHandler
 from relay.front.routes import ROUTES
 from relay.front.tools.checks import flaw_under_schema
@@ -106,7 +105,7 @@ class ScriptedGateway:
                 has_ended.set()
 
         try:
-            request = fitted(self._parsed(path, body), self._admissions.context)
+            request = self._admissions.fitted(self._parsed(path, body))
             self._admissions.check_share(request)
             request = self._admissions.with_room(request)
             choices = make_choices(request, self.model)

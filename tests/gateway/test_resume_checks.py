@@ -52,6 +52,22 @@ def test_a_request_that_only_the_whole_ring_would_hold_may_be_sent_again(
     assert ("retry-after" in reply.headers) == (status == 503)
 
 
+@pytest.mark.parametrize(
+    ("body", "status"),
+    [
+        ({"prompt": [5] * 60, "n": 4}, 503),
+        ({"prompt": [[5] * 60] * 4}, 503),
+        ({"prompt": [5] * 60, "n": 5}, 400),
+        ({"prompt": [5] * 200, "truncate_prompt_tokens": -1}, 503),
+        ({"prompt": [5] * 300, "truncate_prompt_tokens": -1}, 503),
+    ],
+)
+def test_a_short_ring_neither_cuts_a_prompt_nor_refuses_choices_for_good(gateway, body, status):
+    gateway.cache_slots, gateway.regrown_slots = [128], 256
+
+    assert gateway.http.post("/v1/completions", json=body | {"max_tokens": 1}).status_code == status
+
+
 def test_a_completion_that_had_to_fit_keeps_its_room_even_by_its_tokens_alone(gateway):
     gateway.cache_slots = [128]
 

@@ -228,6 +228,22 @@ def test_a_short_ring_tells_its_fronts_what_it_will_hold_once_it_is_whole():
     sim.run_until(lambda: not gateway.standing.regrown_slots, limit_s=20)
 
 
+def test_it_still_waits_for_a_lost_machine_after_another_has_been_removed():
+    sim = without_spares()
+    gateway, removed, lost = sim.gateways["gateway-0"], sim.stage(2), sim.stage(3)
+    sim.crash(removed, power_loss=True)
+    sim.run_for(1)
+    gateway._host.learn_removed([removed])
+    sim.run_until(lambda: len(ring(sim)) == 3 and sim.is_whole, limit_s=20)
+    assert not gateway.standing.regrown_slots
+    (slots,) = gateway.standing.cache_slots
+
+    sim.crash(lost, power_loss=True)
+    sim.run_until(lambda: len(ring(sim)) == 2 and sim.is_whole, limit_s=20)
+
+    assert gateway.standing.regrown_slots >= slots
+
+
 @pytest.mark.parametrize("away_s", [15, 55])
 @pytest.mark.parametrize("fault", ["crash", "pause"])
 def test_a_stream_that_a_shrunken_ring_cannot_hold_waits_for_its_machine_as_long_as_any(fault, away_s):

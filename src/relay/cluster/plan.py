@@ -161,6 +161,12 @@ class Plan(Struct, frozen=True, tag=True):
         return self.next.stages if self.next else ()
 
     @property
+    def absent(self) -> list[str]:
+        """The names of its former workers that hold no stage of it now."""
+        staged = {spec.worker.name for spec in self.stages}
+        return [peer.name for peer in self.former if peer.name not in staged]
+
+    @property
     def most_pages(self) -> int:
         """The largest KV cache that it has ever had."""
         return max(self.capacity_pages, self.earlier_pages)

@@ -190,8 +190,9 @@ class Rings:
 
     @property
     def _regrown_slots(self) -> int:
-        short = (plan for plan in self.view.plans.values() if plan.former)
-        hopeful = (plan for plan in short if not any(peer.name in self._gone() for peer in plan.former))
+        """Perhaps too many, if some of the ring's machines have left for good. That only delays a refusal."""
+        gone = self._host.removed().union(self.departed)
+        hopeful = (plan for plan in self.view.plans.values() if not gone.issuperset(plan.absent))
         return PAGE_SLOTS * max((plan.most_pages for plan in hopeful), default=0)
 
     @property

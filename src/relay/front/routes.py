@@ -30,7 +30,6 @@ from relay.front.reply.replies import Json, Reply, encode
 from relay.front.reply.send_buffer import DirectResponse
 from relay.front.request.parsed_request import DirectReply, ParsedRequest, ignored_header
 from relay.front.request.preprocessor import ECHOES, SCHEMA_CHECK, Preprocessor, Uploads, body_limit_bytes
-from relay.front.request.truncation import fitted
 from relay.front.request_handler import RequestHandler
 from relay.front.tools.checks import flaw_under_schema
 from relay.gateway.errors import not_serving
@@ -144,7 +143,7 @@ class Api:
                 whole.headers.update(ignored_header(parsed.ignored))
                 return whole
             assert route.reply is not None
-            parsed = fitted(parsed, admissions.context)
+            parsed = admissions.fitted(parsed)
             if parsed.cut_to:
                 admissions.check_share(parsed)
                 with admissions.counting(parsed):  # It may wait for a helper.

@@ -30,8 +30,7 @@ def _too_short(plan: Plan, settings: Settings) -> str:
             f"Ring {plan.ring} is the rest of a twin: {len(plan.stages)} of its {settings.stages} stages. "
             "It serves since the other was crowded. Neither has partners until a machine joins."
         )
-    names = {spec.worker.name for spec in plan.stages}
-    without = ", ".join(peer.name for peer in plan.former if peer.name not in names)
+    without = ", ".join(plan.absent)
     return (
         f"Ring {plan.ring} has {len(plan.stages)} of its {settings.stages} stages, without {without}. "
         "It grows back once another machine has been steady: for 10 s, or longer if it keeps dropping out."

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from relay.front.coordinators import Cells
 from relay.front.request.parsed_request import ParsedRequest
 from relay.front.request.parsing import room_for_output
+from relay.front.request.truncation import fitted
 from relay.gateway.errors import ApiError, error_for
 from relay.gateway.fairness import TenantShares
 from relay.gateway.request_limits import MAX_OPEN_CHOICES, MAX_OPEN_PROMPT_TOKENS
@@ -33,6 +34,11 @@ class AdmissionControl:
         return min(self._most_context, max(self.cluster.cache_slots, default=self._most_context))
 
     @property
+    def whole_context(self) -> int:
+        """Likewise, once every machine is back. No fault may cut a prompt, or refuse it for good."""
+        return min(self._most_context, max(self.cluster.regrown_slots, self.context))
+
+    @property
     def is_idle(self) -> bool:
         return self._choices.is_empty
 
@@ -47,6 +53,9 @@ class AdmissionControl:
             )
         ):
             raise ApiError(429, "full", "You have too many requests open. Try again when some have ended.")
+
+    def fitted(self, request: ParsedRequest) -> ParsedRequest:
+        return fitted(request, self.whole_context)
 
     def with_room(self, request: ParsedRequest) -> ParsedRequest:
         """With the context that its answers must fill, to end with `length` short of their limit.
@@ -90,14 +99,13 @@ class AdmissionControl:
             if request.must_fit and not request.has_begun
             else None
         )
-        if (needed := longest + (must_fit or 1)) > (context := self.context):
-            whole_context = min(max(self.cluster.regrown_slots, context), self._most_context)
-            if needed <= whole_context:  # Or the client would shorten its conversation for good.
-                raise ApiError(503, Reason.CACHE_TOO_SMALL.value, _RING_IS_SHORT)
-            room_for_output("prompt", longest, must_fit, whole_context)
-        slots = sum(self.cluster.cache_slots)
-        if 0 < slots < request.prompt_tokens * len(request.seeds):
+        if (needed := longest + (must_fit or 1)) > self.whole_context:
+            room_for_output("prompt", longest, must_fit, self.whole_context)
+        caches, all_needed = self.cluster.cache_slots, request.prompt_tokens * len(request.seeds)
+        if 0 < (slots := sum(max(each, self.cluster.regrown_slots) for each in caches)) < all_needed:
             raise ApiError(400, "too_large", f"These choices' prompts pass the KV cache's {slots:,} tokens.")
+        if needed > self.context or 0 < sum(caches) < all_needed:
+            raise ApiError(503, Reason.CACHE_TOO_SMALL.value, _RING_IS_SHORT)
 
     @contextmanager
     def counting(self, request: ParsedRequest) -> Iterator[None]:
