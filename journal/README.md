@@ -144,6 +144,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Idle threads sleep, each on its own core, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps over 0.4 of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
   that every state is only a cache.
+- [Features that were left out of 0.8](unreleased-features.md). `relay plan`, Gemma 4, Mistral 3 and sparse attention are kept as a patch.
 - [`relay plan`](relay-plan.md). The planner's own arithmetic for memory, and a few timed layers for speed. On four machines with `--poll`, memory was within 6% and speed within 32%. Without it, speed was up to 53% off, and on one shared host 116%.
 - [The large open models](large-open-models.md). Five families as options of one layer, latent attention on the ordinary kernel, and
   twelve formats of tool calls as one table.
@@ -215,6 +216,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Moving streams between coordinators](moving-streams.md). They move as fast as they are taken, and running ones go before every new request.
 - [Accounts have a process of their own](accounts-process.md). The agent passes pages and totals on as bytes. Also: why leases lapsed in `churn`, and why agents grew.
 - [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster.
+- [Statements of usage](usage-statements.md). Only a machine's own word accounts for it, and all else is a named gap.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
   opens no port.
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's
@@ -266,6 +268,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [`relay up` runs the real agents](up-runs-the-agents.md). Tests and benchmarks now pass through the registrar and the
   guard, as users do.
 - [Quick CI](quick-ci.md). The simulator's tests run on every core at the lowest priority, in the time that real clusters leave.
+- [A sound commit must pass CI](steady-ci.md). Real clusters run before the simulator, and a failed run ends with their logs.
 - [Why a stage grows after its cache is full](stage-memory-drift.md). Two indexes are still growing, and both stop. We found no leak.
 
 ## Behind the manual
