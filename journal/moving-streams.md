@@ -45,6 +45,7 @@ A dishonest front can claim it for a request that was accepted, and so pass the 
 
 - **Putting carried streams among those that lost their ring.** That path needs to know the ring that had the stream, and a new coordinator does not. It would have sent them all to the first ring. The queues ask the router, which asks the rings.
 - **Charging a carried stream its whole prefill.** This was built first. The longest gap of 4,500 hollow streams was 13 s, where it had been 11, since a window held about six. A ring is now given 64 at once, whatever they cost, as it is given 16 long prompts.
+- **Offering carried streams one at a time to a ring that seems full,** as new requests are. 3,000 streams of 7,000 tokens then moved at 50 a second, with gaps of over 30 s. Now only a ring's refusal slows them. That gave 13 s with 32 at once, and 11 with 64.
 - **Freeing the window at a stream's first token,** which would pace moves by the rings too. Streams that wait for pages or for a loading ring would have filled it, and the rest would have stalled at the front. Not built.
 - **A window that the coordinator divides among its fronts.** With 60 front processes each would get a few streams a round trip, though only one or two have any to move. Not built.
 - **Heartbeats from inside long work.** They would not help the rings' links or the lease, which wait for the same loop. Each pass is kept short instead.
@@ -54,4 +55,14 @@ A dishonest front can claim it for a request that was accepted, and so pass the 
 
 ## Results
 
-RESULTS
+Single runs, on a busy host. No stream was wrong or failed in any. A hollow ring says that it has no page cached, which is the worst case.
+
+| cluster | fault | longest gap before, s | after |
+|---|---|---|---|
+| Hollow, 3 gateways, 4,500 streams with prompts of 1,000 | A kill | 11 | 6 |
+| Hollow, 6 gateways, 4,500 of 200 | A pause of 10 s | | 4 |
+| Hollow, 2 gateways, 3,000 of 7,000 | A pause of 10 s | | **11** |
+| Real, a full ring and 500 tenants | A kill | All 25 that were watched | 2.6 |
+| Real, 40 chats of a tenant whose share is full | A lost gateway | In 0.7 all failed | None failed |
+
+The third row misses the aim of 10 s. Its one surviving coordinator takes 5 ms for each of 1,500 moves, on a whole core. So the gap is what one coordinator can admit, and a third gateway would halve the work.
