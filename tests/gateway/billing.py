@@ -184,7 +184,6 @@ class Request:
         await self.end("complete")
 
     async def fail(self, reason: Reason) -> None:
-        self.receipt.on_failing()
         await self.end(reason.value)
 
     async def end(self, outcome: str = "disconnected") -> None:

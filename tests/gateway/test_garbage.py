@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import json
+import socket
 import weakref
 from collections.abc import Iterator
 from unittest.mock import Mock
@@ -46,8 +47,8 @@ def test_a_connection_that_is_reset_after_its_reply_is_held_by_no_timer():
     async def is_freed() -> bool:
         config = uvicorn.Config(Response(), log_config=None, timeout_keep_alive=600)
         connection = BoundedConnection(config, state := ServerState(), {})
-        connection.connection_made(Mock(is_closing=lambda: False, get_extra_info=lambda *_: None))
-        connection.data_received(b"GET / HTTP/1.1\r\n\r\n")
+        connection.connection_made(Mock(is_closing=lambda: False, get_extra_info={"socket": ours}.get))
+        connection.data_received(b"GET / HTTP/1.1\r\nhost: a\r\n\r\n")
         await asyncio.gather(*state.tasks)
 
         connection.connection_lost(ConnectionResetError())
@@ -58,7 +59,9 @@ def test_a_connection_that_is_reset_after_its_reply_is_held_by_no_timer():
         gc.collect()
         return held() is None
 
-    assert asyncio.run(is_freed())
+    ours, theirs = socket.socketpair()
+    with ours, theirs:
+        assert asyncio.run(is_freed())
 
 
 def test_cycles_are_collected_however_few_objects_they_have(monkeypatch):

@@ -30,9 +30,11 @@ from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.fairness import time_sliced
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.protocol.messages import Keys
+from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.terms import Reason, Terms
 
 CHECK_BEFORE_STATUS_S = 20.0  # Proxies give up after 30.
+TELL_S = FrontTiming().tell_s
 
 Result = TypeVar("Result")
 
@@ -82,42 +84,50 @@ class RequestHandler(Response):
             await refusal.response()(scope, receive, send)
             return
         self._receipt.on_admitted()
-        buffer = SendBuffer(send, self._admissions.unsent_bytes, self._request.tenant, scope.get("short_cut"))
+        buffer = SendBuffer(send, self._admissions.unsent_bytes, self._request.tenant, scope.get("outlet"))
         try:
             async with asyncio.TaskGroup() as tasks:
-                delivering = tasks.create_task(buffer.deliver())
-                if self._request.options.stream:
-                    writer = EventWriter(self._reply, self._choices, buffer)
-                    self._receipt.sent_tokens = writer.sent_tokens
-                    await self._write(writer, buffer)
-                    hurrying = tasks.create_task(self._end_early_at_shutdown(writer, buffer))
-                    await delivering
-                    hurrying.cancel()
-                else:
-                    await self._write(WholeWriter(self._reply, buffer), buffer)
+                tasks.create_task(buffer.deliver())
+                await self._write(buffer)
         finally:
             buffer.release()
 
-    async def _end_early_at_shutdown(self, writer: EventWriter, buffer: SendBuffer) -> None:
-        """An ending that waits behind a slow reader's backlog would never arrive."""
-        await self._admissions.cluster.out_of_time.wait()
-        if writer.rewind():
-            await writer.fail(error := error_for(Reason.SHUTDOWN))
-            self._outcome = error.code
-            buffer.close()
-
-    async def _write(self, writer: Writer, buffer: SendBuffer) -> None:
-        if error := await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices):
-            self._receipt.on_failing()
+    async def _write(self, buffer: SendBuffer) -> None:
+        writer: Writer
+        if self._request.options.stream:
+            writer = EventWriter(self._reply, self._choices, buffer)
+            self._receipt.sent_tokens = writer.sent_tokens
+        else:
+            writer = WholeWriter(self._reply, buffer)
+        error = await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices)
+        if isinstance(writer, EventWriter):
+            if not error:  # A client may leave as soon as it has the last token.
+                self._outcome = "complete"
+            # An ending that waited behind a slow reader's backlog would keep a stopping front.
+            if not await self._is_sent_in_time(buffer) and writer.rewind():
+                error = error_for(Reason.SHUTDOWN)
+                self._outcome = error.code
+        if error:
             await writer.fail(error)
         else:
-            if self._request.options.stream:  # A client may leave as soon as it has the last token.
-                self._outcome = "complete"
-            await _keeping_alive(writer, self._receipt.settle())
             await self._reply.settle()
-            await writer.finish()
+            await writer.finish(lambda: _keeping_alive(writer, self._receipt.settle()))
             self._outcome = "complete"
         buffer.close()
+
+    async def _is_sent_in_time(self, buffer: SendBuffer) -> bool:
+        """Meanwhile it tells a coordinator what has been sent, as the streams did while they were open."""
+        if buffer.sent_bytes == buffer.put_bytes:
+            return True
+        sending = asyncio.create_task(buffer.all_sent())
+        waits = sending, asyncio.create_task(self._admissions.cluster.out_of_time.wait())
+        try:
+            while not (await asyncio.wait(waits, timeout=TELL_S, return_when=asyncio.FIRST_COMPLETED))[0]:
+                self._receipt.tell_sent()
+            return sending.done()
+        finally:
+            for each in waits:
+                each.cancel()
 
     async def _for_each_choice(self, steps: Iterable[Coroutine[None, None, None]]) -> ApiError | None:
         """Run one coroutine for each choice. The first failure cancels the rest, and is returned."""

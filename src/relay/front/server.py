@@ -5,6 +5,7 @@ import contextlib
 import ipaddress
 import signal
 import socket
+import ssl
 import time
 from collections.abc import Callable
 from functools import partial
@@ -15,7 +16,8 @@ from fastapi import FastAPI
 
 from relay.errors import UserError
 from relay.front.app import build_app
-from relay.front.http.connections import IDLE_S, BoundedConnection
+from relay.front.http.connections import BoundedConnection
+from relay.front.http.outlet import OutletContext, limit_slow_readers
 from relay.front.http.plain_port import PlainPort
 from relay.front.http.shedding import Room
 from relay.front.models.registry import Models
@@ -25,13 +27,11 @@ from relay.transport.door import API_PORT, Door
 from relay.transport.tls import Credentials
 
 BACKLOG_CONNECTIONS = 4096
-DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
-LAST_WRITES_S = 5  # For endings to reach slow readers, once the drain is over.
+SLOW_READERS_S = 1.0  # Once the drain is over, for lagging streams to drop their backlogs.
+LAST_WRITES_S = 5  # For every request to end.
 LAST_REPORTS_S = 6.5  # For a coordinator to save its usage, after SIGINT...
 DRAINED_REPORTS_S = 30.0  # ...and after a drain.
 DRAIN_POLL_S = 0.1
-# The kernel would take megabytes for a slow reader, and then have no room for an ending.
-KERNEL_UNSENT_BYTES = 256 * 2**10
 
 log = structlog.get_logger()
 
@@ -49,15 +49,8 @@ def open_listener(host: str, port: int, *, is_shared: bool = False) -> socket.so
         raise UserError(
             f"Cannot listen on {host}:{port}: {reason}. Choose another --port or --host."
         ) from None
-    if hasattr(socket, "TCP_USER_TIMEOUT"):
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAF_CLIENT_MS)
-    _limit_unsent(listener, KERNEL_UNSENT_BYTES)
+    limit_slow_readers(listener)
     return listener
-
-
-def _limit_unsent(connection: socket.socket, limit_bytes: int) -> None:
-    with contextlib.suppress(OSError):  # It has closed, or this kernel lacks the option.
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, limit_bytes)
 
 
 def _bind(family: socket.AddressFamily, address: tuple[object, ...], *, is_shared: bool) -> socket.socket:
@@ -104,7 +97,7 @@ async def serve(
         def stop(reports_s: float = LAST_REPORTS_S) -> None:
             deadlines_s.append(time.monotonic() + reports_s)
             coordinators.shut_down()
-            server.flush_to_kernel()
+            loop.call_later(SLOW_READERS_S, server.leave_slow_readers)
             server.should_exit = True
 
         loop = asyncio.get_running_loop()
@@ -151,25 +144,25 @@ class _Server(uvicorn.Server):
             http=BoundedConnection,
             ws="none",
             lifespan="off",
-            ssl_certfile=api.ssl_certfile,
-            ssl_keyfile=api.ssl_keyfile,
             log_config=None,
             access_log=False,
             proxy_headers=False,
             server_header=False,
             backlog=BACKLOG_CONNECTIONS,
-            timeout_keep_alive=IDLE_S,
             timeout_graceful_shutdown=LAST_WRITES_S,
         )
         super().__init__(config)
-        self._doors = contextlib.ExitStack()
+        self._doors, self._tls = contextlib.ExitStack(), None
+        if api.ssl_certfile:
+            self._tls = OutletContext(ssl.PROTOCOL_TLS_SERVER)
+            self._tls.load_cert_chain(api.ssl_certfile, api.ssl_keyfile)
 
     async def startup(self, sockets: list[socket.socket] | None = None) -> None:
         """Uvicorn would give strangers' handshakes all the time that they ask for, and serve the dead."""
         assert sockets
         await super().startup([])
         connect = partial(BoundedConnection, self.config, self.server_state, self.lifespan.state)
-        listener, tls = sockets[0], self.config.ssl
+        listener, tls = sockets[0], self._tls
         port = Door(listener, tls, connect, policy=API_PORT) if tls else PlainPort(listener, connect)
         self._doors.callback(port.close)
 
@@ -186,11 +179,9 @@ class _Server(uvicorn.Server):
                 return
             await asyncio.sleep(DRAIN_POLL_S)
 
-    def flush_to_kernel(self) -> None:
-        """What the kernel has taken is still delivered after we exit."""
+    def leave_slow_readers(self) -> None:
         for each in self._connections:
-            if connection := each.transport.get_extra_info("socket"):
-                _limit_unsent(connection, 2**31 - 1)
+            each.transport.leave()
 
     @property
     def _connections(self) -> list[BoundedConnection]:

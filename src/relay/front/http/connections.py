@@ -5,8 +5,6 @@ requests are pipelined, and so never sees such a client hang up. Here a connecti
 """
 
 import asyncio
-from collections.abc import Callable
-from functools import partial
 from http import HTTPStatus
 from typing import ClassVar
 
@@ -14,6 +12,7 @@ import httptools
 import msgspec
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
+from relay.front.http.outlet import Outlet
 from relay.gateway.errors import ApiError
 
 MAX_HEAD_BYTES = 32 * 2**10
@@ -29,17 +28,10 @@ class _Pipelined(Exception):
     """Stops the parser, which has no other way to be stopped."""
 
 
-def _write_chunk(transport: asyncio.Transport, part: bytes) -> bool:
-    """False if it must wait its turn."""
-    if transport.is_closing() or transport.get_write_buffer_size():
-        return False
-    transport.write(b"%x\r\n%b\r\n" % (len(part), part))
-    return True
-
-
 class BoundedConnection(HttpToolsProtocol):
     _idle: ClassVar[dict["BoundedConnection", asyncio.TimerHandle]] = {}  # Oldest first.
 
+    transport: Outlet
     _head_bytes = 0  # Read since the last piece of a body or the end of a request. Trailers count too.
     _body_pieces = 0
     _is_pipelined = False
@@ -51,14 +43,12 @@ class BoundedConnection(HttpToolsProtocol):
         return not cycle.response_complete or self.transport.get_write_buffer_size() > 0
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        super().connection_made(transport)
+        super().connection_made(Outlet(transport, self))
         self._await_head(IDLE_S)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self.transport.on_lost()
         self._stop_waiting()
-        self._unset_keepalive_if_required()  # After a reset uvicorn leaves its timer, which holds us.
-        if self.cycle:  # It refers to us, and a cycle would wait for the collector.
-            self.cycle.scope.pop("short_cut", None)  # type: ignore[typeddict-item]
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
@@ -80,7 +70,6 @@ class BoundedConnection(HttpToolsProtocol):
 
         We take up no offer, so a new parser reads that request again without it.
         """
-        self._unset_keepalive_if_required()
         try:
             self.parser.feed_data(piece)
         except httptools.HttpParserError:
@@ -110,12 +99,8 @@ class BoundedConnection(HttpToolsProtocol):
     def on_headers_complete(self) -> None:
         if not self.parser.should_upgrade():
             self._stop_waiting()
-            self.scope["short_cut"] = self._short_cut  # type: ignore[typeddict-unknown-key]
+            self.scope["outlet"] = self.transport  # type: ignore[typeddict-unknown-key]
             super().on_headers_complete()
-
-    def _short_cut(self) -> Callable[[bytes], bool] | None:
-        """For more of a streamed reply, once its head has been sent: a way past ASGI's layers."""
-        return partial(_write_chunk, self.transport) if self.cycle.chunked_encoding else None
 
     def on_body(self, body: bytes) -> None:
         self._head_bytes = 0
@@ -129,9 +114,17 @@ class BoundedConnection(HttpToolsProtocol):
 
     def on_response_complete(self) -> None:
         self.cycle.body = bytearray()  # A refused request leaves its body unread.
-        super().on_response_complete()
-        if not self.transport.is_closing():
-            self._await_head(IDLE_S)  # Unlike uvicorn's timer, this one is not put off by a trickle of bytes.
+        self.flow.resume_reading()
+        self._await_head_if_idle()
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self._await_head_if_idle()
+
+    def _await_head_if_idle(self) -> None:
+        """Unlike uvicorn's timer, this one begins once the reply is sent, and no trickle puts it off."""
+        if not (self.transport.is_closing() or self.is_sending(self.cycle) or self in self._idle):
+            self._await_head(IDLE_S)
 
     def _await_head(self, limit_s: float) -> None:
         self._stop_waiting()

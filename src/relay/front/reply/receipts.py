@@ -81,9 +81,8 @@ class Receipt:
         self._has_reported, report = True, self._report(self._line(is_complete=True))
         self._is_settled = await self._bookkeeper.settle(report, self._bill)
 
-    def on_failing(self) -> None:
-        """No usage log has a whole reply's tokens yet, and its error may take longer than this front has."""
-        if self._request and not self._request.options.stream and (line := self._line()).prompt_tokens:
+    def tell_sent(self) -> None:
+        if line := self.item(self._choices[0]).take_line():
             self._has_reported = True
             self._bookkeeper.report(self._report(line), self._bill)
 

@@ -1,37 +1,35 @@
 """The bytes of one reply on their way to its client, counted against its tenant's share of memory.
 
 Tokens are turned into bytes as they arrive, however slowly the client reads. So a slow reader holds up
-nobody, its cost is known exactly, and everything that was buffered leaves ahead of any error.
+nobody, its cost is known exactly, and everything that was buffered leaves ahead of any error. Bytes are
+*put* here, *taken* for the connection's outlet, and *sent* once the kernel has them.
 """
 
 import asyncio
 import time
-from collections import deque
-from collections.abc import Callable, Mapping
+from collections import Counter, deque
+from collections.abc import Mapping
 
 from starlette.responses import Response
 from starlette.types import Receive, Scope, Send
 
+from relay.front.http.outlet import Outlet
 from relay.gateway.errors import ApiError
 from relay.gateway.fairness import TenantShares
 
 ALL_REPLIES_BYTES = 192 * 2**20  # For all buffered replies. A tenant alone may have half.
 WRITE_BYTES = 64 * 2**10  # The size of one write. A reply that buffers less than this is never refused.
 
-Write = Callable[[bytes], bool]  # It takes nothing if the part would have to wait.
-
 
 class SendBuffer:
-    def __init__(
-        self,
-        send: Send,
-        shares: TenantShares,
-        tenant: str,
-        short_cut: Callable[[], Write | None] | None = None,
-    ) -> None:
-        self._send, self._shares, self.tenant = send, shares, tenant
-        self._short_cut = short_cut
-        self._write_at_once: Write | None = None  # Only while `deliver` has sent all that was put.
+    def __init__(self, send: Send, shares: TenantShares, tenant: str, outlet: Outlet | None = None) -> None:
+        """Without an outlet, what `send` has taken counts as sent."""
+        self._send, self._shares, self.tenant, self._outlet = send, shares, tenant, outlet
+        self._is_idle = asyncio.Event()  # While `deliver` has taken all that was put.
+        self._token_ends: deque[tuple[int, int, int]] = (
+            deque()
+        )  # Each waiting event's end, choice and tokens.
+        self._unsent_tokens = Counter[int]()  # Their sums, by choice.
         self._parts: deque[bytes] = deque()
         self._held_bytes = 0
         self.put_bytes = self.taken_bytes = 0  # Offsets in the body. What was taken cannot be called back.
@@ -58,34 +56,62 @@ class SendBuffer:
         """Only the first call counts."""
         raw = [(name.encode(), value.encode()) for name, value in headers.items()]
         self._head = self._head or {"type": "http.response.start", "status": status, "headers": raw}
-        self._news.set()
+        self._wake()
 
-    def put(self, part: bytes) -> None:
+    def put(self, part: bytes, choice: int = 0, tokens: int = 0) -> None:
+        """It tells a client of so many tokens of that choice."""
         self._parts += (part[start : start + WRITE_BYTES] for start in range(0, len(part), WRITE_BYTES))
         self.put_bytes, self.put_s = self.put_bytes + len(part), time.monotonic()
-        self._write_at_once = None
+        self.note_unsent(choice, tokens)
         self.hold(len(part))
-        self._news.set()
+        self._wake()
 
-    def put_if_clear(self, part: bytes) -> bool:
-        """For a part that is not the last. It goes straight out, or is not taken."""
-        if self._write_at_once and self._write_at_once(part):
-            self.put_bytes = self.taken_bytes = self.put_bytes + len(part)
-            self.put_s = time.monotonic()
-            return True
-        return False
+    def put_if_clear(self, part: bytes, choice: int, tokens: int) -> bool:
+        """For an event that is not the last. It goes straight to the outlet, or is not taken."""
+        if not (self._is_idle.is_set() and (outlet := self._outlet) and outlet.write_chunk(part)):
+            return False
+        self.put_bytes = self.taken_bytes = self.put_bytes + len(part)
+        self.put_s = time.monotonic()
+        if outlet.get_write_buffer_size():
+            self.note_unsent(choice, tokens)
+        return True
+
+    @property
+    def sent_bytes(self) -> int:
+        return self.taken_bytes - (self._outlet.get_write_buffer_size() if self._outlet else 0)
+
+    def unsent_tokens(self, choice: int) -> int:
+        while self._token_ends and self._token_ends[0][0] <= self.sent_bytes:
+            self._forget(*self._token_ends.popleft())
+        return self._unsent_tokens[choice]
+
+    def note_unsent(self, choice: int, tokens: int) -> None:
+        """These count as sent once all that has been put by now is."""
+        if tokens:
+            self._token_ends.append((self.put_bytes, choice, tokens))
+            self._unsent_tokens[choice] += tokens
+
+    def _forget(self, _end_bytes: int, choice: int, tokens: int) -> None:
+        self._unsent_tokens[choice] -= tokens
+
+    async def all_sent(self) -> None:
+        """Or the client has gone. Call it between `open` and `close`."""
+        await self._is_idle.wait()
+        await self._outlet_is_clear()
+        self.put_s = time.monotonic()  # No keep-alive is due.
 
     def truncate(self, size_bytes: int) -> None:
-        """Go back to when `put_bytes` was this, for another ending."""
+        """Go back to when `put_bytes` was this."""
         assert self.taken_bytes <= size_bytes, (self.taken_bytes, size_bytes)
         while self.put_bytes > size_bytes:
             self.put_bytes -= (dropped := len(self._parts.pop()))
             self.hold(-dropped)
-        self._is_closed = False
+        while self._token_ends and self._token_ends[-1][0] > size_bytes:
+            self._forget(*self._token_ends.pop())
 
     def close(self) -> None:
         self._is_closed = True
-        self._news.set()
+        self._wake()
 
     async def deliver(self) -> None:
         """Returns once all has been sent. Call it once."""
@@ -94,12 +120,12 @@ class SendBuffer:
         while not self._head:
             await self._next_news()
         await send(self._head)
-        has_more, write = True, self._short_cut() if self._short_cut else None
+        has_more = True
         while has_more:
             while not (self._parts or self._is_closed):
-                self._write_at_once = write
+                self._is_idle.set()
                 await self._next_news()
-            self._write_at_once = None
+            await self._outlet_is_clear()  # Until then, a shutdown can take these parts back.
             body = self._take()
             # The last bytes must end the response, since a client may send its next request at once.
             has_more = bool(self._parts) or not self._is_closed
@@ -107,6 +133,15 @@ class SendBuffer:
             self.hold(-len(body))
             if self._parts:
                 await asyncio.sleep(0)  # Sending does not pause while the socket has room.
+        await self._outlet_is_clear()
+
+    async def _outlet_is_clear(self) -> None:
+        if self._outlet:
+            await self._outlet.is_clear.wait()
+
+    def _wake(self) -> None:
+        self._is_idle.clear()
+        self._news.set()
 
     async def _next_news(self) -> None:
         await self._news.wait()

@@ -48,8 +48,8 @@ class TextRun:
             return False
         encoded = self._unfinished + b"".join(map(self._bytes_of, tokens))
         text, used = utf_8_decode(encoded, "replace", False)
-        buffer = self._buffer
-        if not buffer.put_if_clear(self._template % {b"text": encode(text), b"tokens": encode(tokens)}):
+        buffer, event = self._buffer, self._template % {b"text": encode(text), b"tokens": encode(tokens)}
+        if not buffer.put_if_clear(event, self._choice.index, count):
             return False
         self._unfinished = encoded[used:]
         self._room -= count

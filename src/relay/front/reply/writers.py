@@ -6,7 +6,7 @@ that for success.
 
 import time
 from collections import deque
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager, nullcontext
 from typing import NamedTuple
 
@@ -20,7 +20,10 @@ from relay.gateway.errors import ApiError
 from relay.gateway.fairness import time_sliced
 
 KEEP_ALIVE_S = 5.0
+SMALL_BODY_BYTES = 16 * 2**10  # The kernel takes this much at once, however slow the client.
 _UNBUFFERED = {"cache-control": "no-cache", "x-accel-buffering": "no"}  # Or nginx holds tokens back.
+
+Billing = Callable[[], Awaitable[None]]  # Bills for all that is committed.
 
 
 class _Checkpoint(NamedTuple):
@@ -51,8 +54,11 @@ class EventWriter:
             self._buffer.hold(kept_bytes)
         if not events and not self.wait_s:
             events = self._reply.events(choice, Piece((), (), (), (), ()))
+        tokens = 0 if piece.is_prompt else len(piece.tokens)
         if events:
-            self._send(events, is_last=choice.has_ended)
+            self._send(events, choice, tokens)
+        else:
+            self._buffer.note_unsent(choice.index, tokens)
 
     @contextmanager
     def text_run(self, choice: Choice, timer: ChoiceTimer) -> Iterator[TextRun | None]:
@@ -67,10 +73,10 @@ class EventWriter:
             self._runs.remove(run)
             run.catch_up()
 
-    def _send(self, events: bytes, *, is_last: bool) -> None:
+    def _send(self, events: bytes, choice: Choice, tokens: int) -> None:
         buffer = self._buffer
-        if is_last or not buffer.put_if_clear(events):
-            buffer.put(events)
+        if choice.has_ended or not buffer.put_if_clear(events, choice.index, tokens):
+            buffer.put(events, choice.index, tokens)
         if buffer.put_bytes > buffer.taken_bytes:
             self._keep_checkpoint()
 
@@ -80,10 +86,7 @@ class EventWriter:
             self._buffer.put(b": keep-alive\n\n")
 
     def sent_tokens(self, choice: Choice) -> int:
-        """Those that no `rewind` could take back."""
-        if self._checkpoints:
-            self._forget_sent()
-        return self._checkpoints[0].choices[choice.index][1] if self._checkpoints else choice.committed_tokens
+        return choice.committed_tokens - self._buffer.unsent_tokens(choice.index)
 
     def rewind(self) -> bool:
         """Drop what a slow reader has not been sent, as if it had never been committed. False if none was."""
@@ -114,7 +117,9 @@ class EventWriter:
         while self._checkpoints and self._checkpoints[0].offset_bytes < self._buffer.taken_bytes:
             self._checkpoints.popleft()
 
-    async def finish(self) -> None:
+    async def finish(self, bill: Billing) -> None:
+        """Call it, or `fail`, once the events so far have been sent."""
+        await bill()
         self._buffer.put(self._reply.last_events())
 
     async def fail(self, error: ApiError) -> None:
@@ -138,22 +143,35 @@ class WholeWriter:
     def keep_alive(self) -> None:
         """Nothing can be sent before the status."""
 
-    async def finish(self) -> None:
+    async def finish(self, bill: Billing) -> None:
         self._buffer.release()  # What was kept is counted again as it is put.
-        await self._respond(200, {}, self._reply.whole())
+        await self._respond(200, {}, self._reply.whole(), bill)
 
     async def fail(self, error: ApiError) -> None:
         parts = self._reply.whole_error(error, await self._reply.committed())
         self._buffer.release()
         await self._respond(error.status, error.headers, parts)
 
-    async def _respond(self, status: int, headers: Mapping[str, str], parts: Iterable[bytes]) -> None:
-        length = 0
-        async for part in time_sliced(parts, self._buffer.tenant):
-            self._buffer.put(part)
-            length += len(part)
+    async def _respond(
+        self, status: int, headers: Mapping[str, str], parts: Iterable[bytes], bill: Billing | None = None
+    ) -> None:
+        """A body is of use only whole. So it is billed just before its end is sent, and no earlier."""
+        buffer, end = self._buffer, b""
+        async for part in time_sliced(filter(None, parts), buffer.tenant):
+            buffer.put(end)
+            end = part
+        length = buffer.put_bytes + len(end)
         content = {"content-type": "application/json", "content-length": str(length)}
-        self._buffer.open(status, {**headers, **content, **self._reply.headers})
+        head = status, {**headers, **content, **self._reply.headers}
+        if length > SMALL_BODY_BYTES:
+            buffer.put(end[:-1])
+            end = end[-1:]
+            buffer.open(*head)
+            await buffer.all_sent()
+        if bill:
+            await bill()
+        buffer.open(*head)
+        buffer.put(end)
 
 
 Writer = EventWriter | WholeWriter  # Made once every choice has been admitted.

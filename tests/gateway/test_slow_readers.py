@@ -1,0 +1,101 @@
+"""A reply counts as sent only once it has left its front, with TLS or without."""
+
+import json
+import signal
+import socket
+from collections.abc import Iterator
+from contextlib import closing, suppress
+from dataclasses import dataclass
+
+import httpx
+import pytest
+
+from relay.transport.tls import trusting
+from tests.gateway.readings import TIMEOUT_S, Reading, metric, request
+from tools.certificates import issue
+from tools.machines import Machine, Machines
+
+pytestmark = pytest.mark.long
+
+SCORED = {"logprobs": 20, "temperature": 0}  # A token then takes about 600 bytes.
+# Ethernet's packets and a small window, with which the kernel keeps a small buffer for the front too.
+NARROW = [(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**13), (socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1448)]
+
+
+@dataclass
+class Served:
+    machines: Machines
+    gateway: Machine
+    http: httpx.Client
+    slow: httpx.Client
+
+    def wait_until_generated(self, choices: int) -> None:
+        self.machines.wait_until(lambda: metric(self.http, "vllm:request_success_total") == choices)
+
+    def end_front(self, number: signal.Signals) -> None:
+        (front := self.gateway.child("front")).send_signal(number)
+        self.machines.wait_until(lambda: not front.is_running())
+
+    def billed_tokens(self) -> int:
+        told = self.gateway.operate("usage", "--json")
+        assert told.returncode == 0, told
+        return sum(row["output_tokens"] for row in json.loads(told.stdout))
+
+
+@pytest.fixture(params=["http", "https"])
+def served(request, tmp_path) -> Iterator[Served]:
+    site = issue(tmp_path / "tls", "site")
+    https = [f"--ssl-certfile={site.certificate}", f"--ssl-keyfile={site.key}"] * (request.param == "https")
+    with closing(Machines(tmp_path)) as machines:
+        gateway = machines.serve("toy", "--front-processes=1", *https)
+        machines.wait_until(lambda: gateway.has_said("Serving at"))
+        url, trust = gateway.url.replace("http", request.param), trusting(site.authority.read_bytes())
+        narrow = httpx.HTTPTransport(verify=trust, socket_options=NARROW)
+        with (
+            httpx.Client(base_url=url, verify=trust, timeout=TIMEOUT_S) as http,
+            httpx.Client(base_url=url, transport=narrow, timeout=10 * TIMEOUT_S) as slow,
+        ):
+            yield Served(machines, gateway, http, slow)
+
+
+def test_a_whole_reply_that_is_unread_when_its_front_must_exit_still_has_an_ending(served):
+    body = request(n=64, max_tokens=500, **SCORED)  # Far more than a kernel would hold.
+    with served.slow.stream("POST", "/v1/completions", json=body) as reply:
+        served.end_front(signal.SIGINT)
+
+        assert json.loads(reply.read())["usage"]["completion_tokens"] == 64 * 500
+    served.machines.wait_until(lambda: served.billed_tokens() == 64 * 500, TIMEOUT_S)
+
+
+def test_a_lagging_stream_ends_with_what_it_was_sent_and_is_billed_for_that(served):
+    reading = Reading(served.slow, max_tokens=3000, **SCORED)
+    served.wait_until_generated(1)
+
+    served.end_front(signal.SIGINT)
+
+    assert reading.until().error["code"] == "shutdown"
+    assert reading.error["committed"]["token_ids"] == reading.tokens
+    assert len(reading.tokens) < 3000
+    served.machines.wait_until(lambda: served.billed_tokens() == len(reading.tokens), TIMEOUT_S)
+
+
+def test_a_slow_readers_bill_follows_it_and_is_never_ahead_if_its_front_is_killed(served):
+    reading = Reading(served.slow, max_tokens=3000, **SCORED)
+    served.wait_until_generated(1)
+    reading.until(1500)
+    served.machines.wait_until(lambda: served.billed_tokens() >= 1500)
+
+    served.end_front(signal.SIGKILL)
+
+    with suppress(httpx.TransportError):
+        reading.until()
+    assert served.billed_tokens() <= len(reading.tokens) < 3000
+
+
+def test_a_whole_reply_that_a_killed_front_cuts_is_not_billed(served):
+    with served.slow.stream("POST", "/v1/completions", json=request(max_tokens=3000, **SCORED)) as reply:
+        served.end_front(signal.SIGKILL)
+
+        with pytest.raises(httpx.TransportError):
+            reply.read()
+    assert served.billed_tokens() == 0
