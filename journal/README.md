@@ -144,6 +144,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Idle threads sleep, each on its own core, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps over 0.4 of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
   that every state is only a cache.
+- [Features that were left out of 0.8](unreleased-features.md). `relay plan`, Gemma 4, Mistral 3 and sparse attention are kept as a patch.
 - [`relay plan`](relay-plan.md). The planner's own arithmetic for memory, and a few timed layers for speed. On four machines with `--poll`, memory was within 6% and speed within 32%. Without it, speed was up to 53% off, and on one shared host 116%.
 - [The large open models](large-open-models.md). Five families as options of one layer, latent attention on the ordinary kernel, and
   twelve formats of tool calls as one table.
@@ -239,6 +240,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
   draft better.
 - [A recognizer of JSON, in place of masks](recognizer.md). The model's own draw stands while its text can still become valid, so a
   schema never turns a valid answer into another.
+- [Marks are tokens](marks-are-tokens.md). A tag that ordinary tokens spell is text, if the model has a token for it.
 - [Guided JSON decides by position](guided-by-position.md). A call, and a string or number that has begun, is the model's own or the request fails.
 - [What deciding by position costs](guided-rates.md). SmolLM2-360M succeeds about 0.95 as often under `parse`, and 0.3 as often in forced calls.
 - [Tokens on trial in the ring](trials.md). The first stage holds them back, and a dropped trial starts the sequence again. Drafts lose
@@ -264,6 +266,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [`relay up` runs the real agents](up-runs-the-agents.md). Tests and benchmarks now pass through the registrar and the
   guard, as users do.
 - [Quick CI](quick-ci.md). The simulator's tests run on every core at the lowest priority, in the time that real clusters leave.
+- [A sound commit must pass CI](steady-ci.md). Real clusters run before the simulator, and a failed run ends with their logs.
 - [Why a stage grows after its cache is full](stage-memory-drift.md). Two indexes are still growing, and both stop. We found no leak.
 
 ## Behind the manual
