@@ -2,9 +2,10 @@
 
 import json
 import shutil
+import signal
 import socket
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from functools import partial
@@ -63,6 +64,19 @@ def test_a_hang_up_ends_a_request_that_is_not_streamed(proxied):
     assert metric(http, "vllm:request_success_total") == finished
 
 
+def test_an_error_with_a_prefix_reaches_its_client(proxied):
+    machines, gateway, http = proxied
+    with ThreadPoolExecutor(1) as client:
+        generated = metric(http, "relay:committed_tokens_total")
+        asked = client.submit(http.post, "/v1/completions", json=request(max_tokens=4000))
+        machines.wait_until(lambda: metric(http, "relay:committed_tokens_total") > generated + 20)
+        gateway.child("front").send_signal(signal.SIGINT)
+
+    assert asked.result().status_code == 503
+    error = asked.result().json()["error"]
+    assert error["code"] == "shutdown" and error["committed"]["token_ids"]
+
+
 def test_relays_own_answers_get_through_while_no_front_is_healthy(proxied):
     machines, gateway, http = proxied
     (worker := gateway.child("worker")).suspend()
@@ -77,12 +91,14 @@ def test_relays_own_answers_get_through_while_no_front_is_healthy(proxied):
 
 
 @contextmanager
-def proxy_before(config: str, hung: socket.socket, folder: Path) -> Iterator[str]:
-    """Its other front answers only with a 503."""
+def proxy_before(
+    config: str, hung: socket.socket, folder: Path, other: type[BaseHTTPRequestHandler] | None = None
+) -> Iterator[str]:
+    """Unless it is given, its other front answers only with a 503."""
     if not shutil.which(program := config.partition(".")[0]):
         pytest.skip(f"{program} is not installed")
     with (
-        ThreadingHTTPServer((LOOPBACK, 0), Unhealthy) as unhealthy,
+        ThreadingHTTPServer((LOOPBACK, 0), other or Unhealthy) as unhealthy,
         closing(Ports()) as ports,
         closing(ProcessGroup()) as proxy,
     ):
@@ -140,6 +156,63 @@ def test_nginx_passes_over_a_dead_machine_for_a_command_too(tmp_path):
         assert wait_until(lambda: all_are_answered(f"{url}/admin/keys", 50), 120)  # nginx's own limit is 60.
 
 
+@pytest.fixture
+def answers_beside(tmp_path) -> Callable[..., set[int]]:
+    """The statuses of 40 requests to a proxy before this front and one that serves."""
+
+    def ask(config: str, front: type[BaseHTTPRequestHandler]) -> set[int]:
+        with (
+            ThreadingHTTPServer((LOOPBACK, 0), front) as server,
+            proxy_before(config, server.socket, tmp_path, Serving) as url,
+        ):
+            Thread(target=server.serve_forever, daemon=True).start()
+            try:
+                assert wait_until(lambda: is_healthy(url), 120)
+                post = partial(httpx.post, f"{url}/v1/completions", timeout=60, trust_env=False)
+                return {post().status_code for _ in range(40)}
+            finally:
+                server.shutdown()
+
+    return ask
+
+
+def test_nginx_passes_on_a_request_that_was_refused(answers_beside):
+    assert answers_beside("nginx.conf", Refusing) == {200}
+
+
+def test_nginx_repeats_no_request_that_a_front_has_dropped(answers_beside):
+    assert answers_beside("nginx.conf", DroppingPosts) == {200, 502}
+
+
+def test_a_front_tells_a_proxy_that_will_retry_of_a_refusal_and_a_probe_that_it_stops(tmp_path):
+    with closing(Machines(tmp_path)) as machines:
+        gateway = machines.serve("toy", "--speculation=off", "--layer-step-ms=50", "--shutdown-delay-s=0")
+        machines.wait_until(gateway.is_serving)
+        with connect(gateway.url) as http:
+            machines.wait_until(lambda: http.request("CONNECT", "/").status_code == 400)
+            reading = Reading(http, max_tokens=4000)
+            gateway.child("front").terminate()
+            machines.wait_until(lambda: http.request("CONNECT", "/").status_code == 503)
+
+            post = partial(http.post, "/v1/completions", json=request())
+            assert post().status_code == 503
+            assert post(headers={"X-Relay-Will-Retry": "1"}).status_code == 421
+            reading.response.close()
+
+
+def test_haproxy_passes_over_a_front_that_does_not_answer_its_probe(tmp_path):
+    with (
+        ThreadingHTTPServer((LOOPBACK, 0), Unprobed) as server,
+        proxy_before("haproxy.cfg", server.socket, tmp_path, Serving) as url,
+    ):
+        Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            assert wait_until(lambda: is_healthy(url), 120)
+            assert wait_until(lambda: all(command("POST", url).is_success for _ in range(8)), 120)
+        finally:
+            server.shutdown()
+
+
 @pytest.mark.parametrize("method", ["DELETE", "PUT", "POST"])
 def test_nginx_gives_no_other_front_a_command_that_one_has_dropped(tmp_path, method):
     with (
@@ -172,6 +245,34 @@ class Dropping(BaseHTTPRequestHandler):
         self.close_connection = True
 
     do_DELETE = do_PUT = do_POST = do_GET
+
+
+class Serving(BaseHTTPRequestHandler):
+    def answer(self, status: int) -> None:
+        self.send_response(status)
+        self.end_headers()
+
+    def do_CONNECT(self) -> None:
+        self.answer(400)
+
+    def do_GET(self) -> None:
+        self.answer(200)
+
+    do_POST = do_GET
+
+
+class Refusing(Serving):
+    def do_POST(self) -> None:
+        self.answer(421 if self.headers["X-Relay-Will-Retry"] == "1" else 503)
+
+
+class DroppingPosts(Serving):
+    do_POST = Dropping.do_GET
+
+
+class Unprobed(Refusing):
+    def do_CONNECT(self) -> None:
+        self.rfile.read()  # Until the proxy gives up.
 
 
 class Unhealthy(BaseHTTPRequestHandler):

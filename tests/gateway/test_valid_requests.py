@@ -270,6 +270,24 @@ def test_two_people_at_one_device_are_two_tenants(user_id):
     assert first.tenant != second.tenant
 
 
+@pytest.mark.parametrize(
+    "user_id",
+    ["x" * 257, json.dumps({"device_id": "x" * 256, "account_uuid": "ann", "session_id": "1"}), "ann\ud800"],
+)
+def test_a_name_that_would_be_taken_for_another_is_refused_unless_a_key_names_the_tenant(user_id):
+    body = json.dumps(BASES[MESSAGES] | {"metadata": {"user_id": user_id}}).encode()
+
+    with pytest.raises(ApiError, match="a tenant's name"):
+        ROUTES[MESSAGES].prepare(body, MODEL, None)
+    assert ROUTES[MESSAGES].prepare(body, MODEL, "acme").tenant == "acme"
+
+
+@pytest.mark.parametrize("route", BASES)
+def test_no_route_merges_names_that_differ_in_half_a_character(route):
+    with pytest.raises(ApiError, match="a tenant's name"):
+        parse(route, user="ann\ud800")
+
+
 @pytest.mark.parametrize("route", BASES)
 def test_a_priority_or_a_tier_ranks_the_job(route):
     asked = {}, {"priority": 7, "service_tier": "flex"}, {"service_tier": "priority"}, {"priority": -(2**40)}

@@ -16,12 +16,14 @@ from fastapi import FastAPI
 
 from relay.errors import UserError
 from relay.front.app import build_app
-from relay.front.http.connections import BoundedConnection
+from relay.front.http.connections import NO_PROXY, BoundedConnection
 from relay.front.http.outlet import OutletContext, limit_slow_readers
 from relay.front.http.plain_port import PlainPort
 from relay.front.http.shedding import Room
 from relay.front.models.registry import Models
+from relay.gateway.errors import ApiError, not_serving
 from relay.gateway.event_loop import Lateness, collect_garbage, prepare_loop, settle_memory, watch_lag
+from relay.gateway.interface import DRAINING
 from relay.options import ApiOptions, listed
 from relay.transport.door import API_PORT, Door
 from relay.transport.tls import Credentials
@@ -86,7 +88,8 @@ async def serve(
         await coordinators.has_a_coordinator.wait()
         any_host = not ipaddress.ip_address(listener.getsockname()[0]).is_loopback
         origins = listed(api.allowed_origins)
-        server = _Server(build_app(models, room := Room(), origins, any_host=any_host), api)
+        app = build_app(models, room := Room(), origins, any_host=any_host)
+        server = _Server(app, api, partial(_answer_to_probe, models))
 
         async def drain() -> None:
             log.info("draining", limit_s=drain_s)
@@ -114,6 +117,13 @@ async def serve(
     log.info("stopped")
 
 
+def _answer_to_probe(models: Models) -> ApiError:
+    """The proxies in deploy/ go by these statuses. Unlike /health, this waits for no coordinator."""
+    if models.coordinators.is_stopping or models.coordinators.out_of_time.is_set():
+        return not_serving(DRAINING, to_operator=False)
+    return NO_PROXY if models.first_that_is_up else ApiError(424, "unavailable", "No ring is in reach.")
+
+
 async def _watch_load(models: Models, room: Room) -> None:
     """For ever."""
     coordinators, lateness = models.coordinators, Lateness()
@@ -138,7 +148,7 @@ async def _ended_by(stop: Callable[[], None], serving: asyncio.Task[None]) -> No
 
 
 class _Server(uvicorn.Server):
-    def __init__(self, app: FastAPI, api: ApiOptions) -> None:
+    def __init__(self, app: FastAPI, api: ApiOptions, answer_to_probe: Callable[[], ApiError]) -> None:
         config = uvicorn.Config(
             app,
             http=BoundedConnection,
@@ -152,6 +162,7 @@ class _Server(uvicorn.Server):
             timeout_graceful_shutdown=LAST_WRITES_S,
         )
         super().__init__(config)
+        self._connect = partial(BoundedConnection, answer_to_probe=answer_to_probe)
         self._doors, self._tls = contextlib.ExitStack(), None
         if api.ssl_certfile:
             self._tls = OutletContext(ssl.PROTOCOL_TLS_SERVER)
@@ -161,7 +172,7 @@ class _Server(uvicorn.Server):
         """Uvicorn would give strangers' handshakes all the time that they ask for, and serve the dead."""
         assert sockets
         await super().startup([])
-        connect = partial(BoundedConnection, self.config, self.server_state, self.lifespan.state)
+        connect = partial(self._connect, self.config, self.server_state, self.lifespan.state)
         listener, tls = sockets[0], self._tls
         port = Door(listener, tls, connect, policy=API_PORT) if tls else PlainPort(listener, connect)
         self._doors.callback(port.close)

@@ -12,6 +12,9 @@ from relay.placement.terms import Reason
 
 RETRY_AFTER_S = 1
 NOT_SERVING = "Not serving: "
+# A proxy that sends this header is refused with a 421 in place of a 503, which may also end a request that
+# was accepted and billed. So it knows which requests it can give to another front.
+WILL_RETRY = b"x-relay-will-retry", b"1"
 
 _TYPES = {
     401: "authentication_error",
@@ -110,6 +113,8 @@ class _Refusal(Response):
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if receipt := scope.get("receipt"):
             receipt.outcome = self._error.code
+        if self.status_code == 503 and WILL_RETRY in scope["headers"]:
+            self.status_code = 421
         if scope["path"].startswith("/v1/messages"):
             self.body = msgspec.json.encode(self._error.anthropic_body())
         elif scope["path"] in ("/completion", "/infill") and self._error.code == "context_length_exceeded":

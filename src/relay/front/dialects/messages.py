@@ -47,7 +47,7 @@ from relay.front.prompt.served_model import ServedModel
 from relay.front.reply.blocks import Block
 from relay.front.reply.replies import Json, encode
 from relay.front.request.parsed_request import DirectReply, ParsedRequest
-from relay.gateway.errors import ApiError
+from relay.gateway.errors import ApiError, bad_field
 from relay.gateway.request_limits import MAX_NAME_CHARS
 
 # Claude Code's first system block is for Anthropic's accounts. It varies, so no prompt would stay cached.
@@ -200,8 +200,8 @@ class Metadata(LenientBody):
     def user(self) -> str:
         with suppress(msgspec.DecodeError):
             named = msgspec.json.decode(self.user_id, type=_ClaudeCodesUser)
-            return f"user_{named.device_id}_account_{named.account_uuid}"[:MAX_NAME_CHARS]
-        return (found[0] if (found := _BEFORE_SESSION.match(self.user_id)) else self.user_id)[:MAX_NAME_CHARS]
+            return f"user_{named.device_id}_account_{named.account_uuid}"
+        return found[0] if (found := _BEFORE_SESSION.match(self.user_id)) else self.user_id
 
 
 class MessagesBody(CountTokensBody, SamplingBody):
@@ -220,8 +220,11 @@ def count_tokens(body: CountTokensBody, model: ServedModel, tenant: str | None) 
 def parse_message(body: MessagesBody, model: ServedModel, tenant: str | None) -> ParsedRequest:
     form, choice = body.output_config.format or body.output_format, body.tool_choice
     named = {"type": "function", "function": {"name": choice.name}}
+    user = (body.user or body.metadata.user) if tenant is None else ""
+    if len(user) > MAX_NAME_CHARS:
+        raise bad_field("metadata.user_id", f"a tenant's name may have {MAX_NAME_CHARS} characters at most")
     fields = {
-        "user": body.user or body.metadata.user,
+        "user": user,
         "stop": body.stop_sequences,
         "tool_choice": {"any": "required", "tool": named}.get(choice.type, choice.type),
         "parallel_tool_calls": not choice.disable_parallel_tool_use,

@@ -5,8 +5,9 @@ requests are pipelined, and so never sees such a client hang up. Here a connecti
 """
 
 import asyncio
+from collections.abc import Callable
 from http import HTTPStatus
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import httptools
 import msgspec
@@ -22,6 +23,7 @@ MAX_BODY_PIECES = 16_384  # Each is a call into Python, and a chunked body can m
 IDLE_S = 75  # Longer than clients keep a connection, so that we do not close it as they reuse it.
 MAX_IDLE_CONNECTIONS = 2048  # Those without a whole request. Beyond this the oldest is closed.
 FEED_BYTES = 8 * 2**10  # The limits are checked after each such slice of what has arrived.
+NO_PROXY = ApiError(400, "invalid_http", "This is no proxy.")
 
 
 class _Pipelined(Exception):
@@ -35,6 +37,11 @@ class BoundedConnection(HttpToolsProtocol):
     _head_bytes = 0  # Read since the last piece of a body or the end of a request. Trailers count too.
     _body_pieces = 0
     _is_pipelined = False
+
+    def __init__(self, *args: Any, answer_to_probe: Callable[[], ApiError] = lambda: NO_PROXY) -> None:
+        """A load balancer's *probe* is a CONNECT, which is refused at once. The status says how we are."""
+        super().__init__(*args)
+        self._answer_to_probe = answer_to_probe
 
     def is_sending(self, cycle: RequestResponseCycle | None) -> bool:
         """Whether some of that request's reply has yet to reach the kernel."""
@@ -76,7 +83,7 @@ class BoundedConnection(HttpToolsProtocol):
             self.send_400_response("Invalid HTTP request received.")
         except httptools.HttpParserUpgrade as offer:
             if (method := self.parser.get_method()) == b"CONNECT":
-                return self.send_400_response("This is no proxy.")
+                return self._refuse(self._answer_to_probe())
             lines = [b"%b %b HTTP/%b" % (method, self.url, self.parser.get_http_version().encode())]
             lines += [b"%b: %b" % header for header in self.headers if header[0] != b"upgrade"]
             self.parser = httptools.HttpRequestParser(self)
