@@ -201,6 +201,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Workers do not talk to etcd](guarding-etcd.md). etcd's own roles could not confine a worker, so a proxy checks each
   call.
 - [An accept queue serves the living](accept-queue.md). A port empties the kernel's queue, and serves the newest first.
+- [What has been sent](what-has-been-sent.md). A reply has left once the kernel has it; bills, timers, closing and an exit all go by that one count.
 - [What a gateway pays, and when it says no](front-costs.md). Bare text has a template, open streams share one row of usage, and a late front admits requests only as others end.
 - [One command a machine](joining.md). A machine joins with a signed token, and fetches only its own layers.
 - [Users' files, and the Hub](users-files.md). A model's files are read as `transformers` reads them, and the Hub is asked

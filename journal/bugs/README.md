@@ -241,6 +241,10 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
 | [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended |  |
+| [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended |  |
+| [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended |  |
+| [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended |  |
+| [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended |  |
 | [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
@@ -349,7 +353,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | mended |  |
 | [H369](h369-three-small-breaches.md) | A failed reply lacked its log-probabilities, two tracebacks, and too many bytes of headers | mended |  |
 | [H376](h376-drain-beside-a-stopping-gateway.md) | `relay drain` took the last gateway that served, if the other had had SIGTERM | mended |  |
-| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that is still being read when its front must exit has no ending | **open** |  |
+| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that was still being read when its front had to exit had no ending | mended |  |
 | [H414](h414-each-cell-convicts-alone.md) | One harmful job kills stages in several cells | **open** |  |
 | [H423](h423-slow-grammars-undid-each-other.md) | Two streams with slow grammars undid each other's work for ever | mended |  |
 | [H430](h430-overflow-blamed-on-the-worker.md) | A prompt on which the model overflowed ended its worker, four times | mended |  |
@@ -459,6 +463,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1743](h1743-first-fetch-found-no-gateway.md) | A worker could crash as it first fetched its layers | mended |  |
 | [H1761](h1761-resumes-kept-out-quiet-callers.md) | At a full front, one key's resumes kept out quiet callers, and a long resume was refused | mended |  |
 | [H1780](h1780-a-shrink-cut-a-long-stream.md) | A ring that shrank ended a long stream, though its machine was back in 15 s | mended |  |
+| [H3047](h3047-haproxy-fed-a-paused-front.md) | `deploy/haproxy.cfg` gave a paused front requests for a minute | mended |  |
 | [H2102](h2102-long-gossip-never-arrived.md) | A gateway with a thin link and many keys could never catch up | mended |  |
 | [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
 | [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |

@@ -1,10 +1,10 @@
-# H392: a whole reply that is still being read when its front must exit has no ending
+# H392: a whole reply that was still being read when its front had to exit had no ending
 
-State: open
+State: mended
 
 ## How it showed
 
-[W12](w12-drain-slow-reader.md) left it. On Ctrl-C, a client that had read none of a reply of 35 MB got 3.9 MB. HTTP clients raise an error, since that is short of its `Content-Length`, but it has no `committed`.
+[W12](w12-drain-slow-reader.md) left it. On Ctrl-C, a client that had read none of a reply of 35 MB got 3.9 MB. HTTP clients raise an error, since that is short of its `Content-Length`, but it had no `committed`.
 
 ## Cause
 
@@ -12,15 +12,14 @@ The status and the length have been sent, so no error can take the rest's place.
 
 ## Fix
 
-None is possible for a process that must exit. SIGTERM waits for such a reader for all of `--drain-s`.
+The rest is encrypted if need be, and given with the socket to a `cat` that outlives the front. This file once said that no fix was possible: [the decision](../what-has-been-sent.md) has the attempts.
 
-Handing the rest to the kernel was tried again on a bare socket, with the largest `SO_SNDBUF` that a process may ask for. Of 35 MB it then delivered 8.4 MB after the close, where it had delivered 4.3. That is twice `net.core.wmem_max`, so it only moves the edge. It is also less than today's where that setting is small, so it was not kept.
-A helper that outlived the front would be ended with its service or container.
+A supervisor that kills all of a service's processes kills that one too. The client then sees a broken connection, as before. It takes a reader that has outlasted the drain's ten minutes, or a SIGINT to a container.
 
 ## Test
 
-`tests/known_issues/test_unread_replies.py` is expected to fail.
+`test_a_whole_reply_that_is_unread_when_its_front_must_exit_still_has_an_ending` in `tests/gateway/test_slow_readers.py`.
 
 ## Cost
 
-None.
+After Ctrl-C a `cat` may stay until its client has read all, or has read nothing for two minutes.

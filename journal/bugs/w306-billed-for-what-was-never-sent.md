@@ -20,4 +20,4 @@ An open stream reports only what cannot be taken back, and its last report overr
 
 ## Cost
 
-A slow reader whose answer was all generated is billed for it, if its front is then killed.
+A slow reader whose answer was all generated was billed for it, if its front was then killed, until [W3009](w3009-killed-front-billed-a-backlog.md).
