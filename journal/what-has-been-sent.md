@@ -20,6 +20,7 @@ Independent tests turned each into a cut reply or a wrong bill: [W3007](bugs/w30
 | the idle timer | Begins then. Uvicorn's second timer is gone. |
 | a stream's bill | Counts the tokens whose events have been sent, twice a second, also after the ring has finished. The ending is made, and settled, only once the backlog has left. So no ending is ever taken back, and the task that did so is gone. |
 | a whole reply's bill | Is settled before the last byte. A reply of up to 16 KiB is settled before its status, as it was. |
+| a coordinator's drain | Waits for requests that are still being read, of which their fronts remind it every 5 s. Our first version forgot this: a bill that is settled later had nobody to go to when all machines were stopped at once. |
 | an exit | Lagging streams drop their backlogs. A second later nothing waits any more: the kernel is offered all that is left, and a `cat` gets the rest. |
 
 A client that hangs up still pays for all that was committed, as the manual says. Otherwise not reading would make work free.

@@ -246,6 +246,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended |  |
 | [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended |  |
 | [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
+| [W3220](w3220-an-echo-met-no-limit.md) | `echo` with `max_tokens: 0` was billed, but met no limit | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |

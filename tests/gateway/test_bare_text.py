@@ -27,7 +27,7 @@ def stream_of(path: str, fields: dict, *, may_be_short: bool) -> tuple[bytes, st
     parsed, rng = ROUTES[path].prepare(json.dumps(body).encode(), model(), None), Random(0)
     reply = ROUTES[path].reply(parsed, choices := make_choices(parsed, model()), model())
     sent, runs, short = list[bytes](), dict[int, TextRun](), 0
-    socket = SimpleNamespace(put_s=0, put_if_clear=lambda part: len(sent) % 17 and not sent.append(part))
+    socket = SimpleNamespace(put_s=0, put_if_clear=lambda part, *_: len(sent) % 17 and not sent.append(part))
     timer = ChoiceTimer(RequestMetrics(SharedCounts(), "toy"), 1, 0)
     while running := [each for each in choices if not each.has_ended]:
         # The lowest are single bytes, and so make broken characters, quotes and percent signs.

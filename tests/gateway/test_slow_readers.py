@@ -10,10 +10,12 @@ from dataclasses import dataclass
 import httpx
 import pytest
 
+from relay.accounts.open_requests import AWAITED_S
+from relay.system.processes import wait_until
 from relay.transport.tls import trusting
-from tests.gateway.readings import TIMEOUT_S, Reading, metric, request
+from tests.gateway.readings import TIMEOUT_S, Reading, connect, metric, request
 from tools.certificates import issue
-from tools.machines import Machine, Machines
+from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 
 pytestmark = pytest.mark.long
 
@@ -99,3 +101,30 @@ def test_a_whole_reply_that_a_killed_front_cuts_is_not_billed(served):
         with pytest.raises(httpx.TransportError):
             reply.read()
     assert served.billed_tokens() == 0
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_a_gateway_that_is_stopped_waits_for_the_bill_of_a_slow_reader_at_another_front(tmp_path, stream):
+    with closing(Machines(tmp_path)) as machines:
+        gateway = machines.serve("toy")
+        front = machines.join("front", gateway.token("--front"), "--front", "--front-processes=1")
+        machines.wait_until(front.is_serving)
+        narrow = httpx.HTTPTransport(socket_options=NARROW)
+        body = request(max_tokens=3000, stream=stream, **SCORED)
+        with (
+            connect(front.url) as http,
+            httpx.Client(base_url=front.url, transport=narrow, timeout=10 * TIMEOUT_S) as slow,
+            slow.stream("POST", "/v1/completions", json=body) as reply,
+        ):
+            served = Served(machines, gateway, http, slow)
+            served.wait_until_generated(1)
+            gateway.process.terminate()
+            front.process.terminate()
+
+            assert not wait_until(lambda: gateway.process.poll() is not None, AWAITED_S + 10)
+            reply.read()
+
+        assert (front.process.wait(WAIT_TIMEOUT_S), gateway.process.wait(WAIT_TIMEOUT_S)) == (0, 0)
+        machines.reboot(gateway)
+        machines.wait_until(gateway.is_serving)
+        assert served.billed_tokens() == 3000

@@ -316,3 +316,15 @@ def test_the_only_model_is_not_described_under_anothers_name(cluster, route):
         own = http.get("/v1/models").json()["data"][0]["id"]
 
         assert [http.get(route, params={"model": name}).status_code for name in (own, "x")] == [200, 404]
+
+
+def test_an_echo_of_no_tokens_meets_its_tenants_limits(monkeypatch):
+    async def refuse(*_):
+        raise ApiError(429, "rate_limit_exceeded", "Over the limit.")
+
+    gateway = ScriptedGateway(MODEL)
+    monkeypatch.setattr(gateway, "start", refuse)  # Limits are checked as a stream starts.
+
+    reply = gateway.http.post("/v1/completions", json={"prompt": "x", "echo": True, "max_tokens": 0})
+
+    assert reply.status_code == 429

@@ -122,7 +122,7 @@ async def _until_stopped(pools: Pools, accounts: Accounts, drain_s: float) -> fl
 
     def is_needed() -> bool:
         if not is_interrupted.is_set():
-            return not pools.are_idle
+            return not pools.are_idle or accounts.awaits_reports  # A slow reader is billed as it reads.
         is_early = time.monotonic() < deadlines_s[-1] - LAST_REPORTS_S + OTHERS_REPORTS_S
         return any(pool.fronts.has_own for pool in pools.open) or (is_early and accounts.awaits_reports)
 

@@ -30,11 +30,9 @@ from relay.gateway.errors import ApiError, bad_field, error_for, not_serving
 from relay.gateway.fairness import time_sliced
 from relay.gateway.interface import Progress, StreamError
 from relay.gateway.protocol.messages import Keys
-from relay.gateway.protocol.timing import FrontTiming
 from relay.placement.terms import Reason, Terms
 
 CHECK_BEFORE_STATUS_S = 20.0  # Proxies give up after 30.
-TELL_S = FrontTiming().tell_s
 
 Result = TypeVar("Result")
 
@@ -100,6 +98,7 @@ class RequestHandler(Response):
         else:
             writer = WholeWriter(self._reply, buffer)
         error = await self._for_each_choice(self._relay(each, writer, buffer) for each in self._choices)
+        self._receipt.on_generated()
         if isinstance(writer, EventWriter):
             if not error:  # A client may leave as soon as it has the last token.
                 self._outcome = "complete"
@@ -116,14 +115,13 @@ class RequestHandler(Response):
         buffer.close()
 
     async def _is_sent_in_time(self, buffer: SendBuffer) -> bool:
-        """Meanwhile it tells a coordinator what has been sent, as the streams did while they were open."""
+        """False if the front must exit first."""
         if buffer.sent_bytes == buffer.put_bytes:
             return True
         sending = asyncio.create_task(buffer.all_sent())
         waits = sending, asyncio.create_task(self._admissions.cluster.out_of_time.wait())
         try:
-            while not (await asyncio.wait(waits, timeout=TELL_S, return_when=asyncio.FIRST_COMPLETED))[0]:
-                self._receipt.tell_sent()
+            await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
             return sending.done()
         finally:
             for each in waits:

@@ -3,6 +3,7 @@
 What must always hold: every request to a route of the API is reported once it is over, however it ended.
 """
 
+import asyncio
 import secrets
 import time
 from collections.abc import Callable, Container, Sequence
@@ -21,7 +22,10 @@ from relay.front.request.parsed_request import ParsedRequest
 from relay.front.streams.pending_requests import Bill, Item
 from relay.gateway.protocol.bills import MAX_REQUEST_ID_CHARS, Label, Line, Summary
 from relay.gateway.protocol.messages import Report
+from relay.gateway.protocol.timing import FrontTiming
 
+TELL_S = FrontTiming().tell_s
+REMIND_S = 5.0  # A coordinator that is stopping waits only for requests of which it hears.
 _COMMITTED = attrgetter("committed_tokens")
 
 log = structlog.get_logger()
@@ -51,6 +55,7 @@ class Receipt:
         self._choices: Sequence[Choice] = ()
         self.sent_tokens: Callable[[Choice], int] = _COMMITTED
         self._has_reported = self._is_settled = False
+        self._telling: asyncio.TimerHandle | None = None
 
     @property
     def request_id(self) -> str:
@@ -76,17 +81,32 @@ class Receipt:
         if self._first_token_s is None:
             self._first_token_s = self._age_s
 
+    def on_generated(self) -> None:
+        """Its streams have closed, and so no longer tell a coordinator what a slow reader has been sent."""
+        self._tell_later(time.monotonic())
+
+    def _tell_later(self, told_s: float) -> None:
+        self._telling = asyncio.get_running_loop().call_later(TELL_S, self._tell_sent, told_s)
+
+    def _tell_sent(self, told_s: float) -> None:
+        line, now_s = self._streamed() or Line(), time.monotonic()
+        if line != (self._bill.told or Line()) or now_s >= told_s + REMIND_S:
+            self._has_reported, self._bill.told, told_s = True, line, now_s
+            self._bookkeeper.report(self._report(line), self._bill)
+        self._tell_later(told_s)
+
+    def _stop_telling(self) -> None:
+        if self._telling:
+            self._telling.cancel()
+
     async def settle(self) -> None:
         """Call before the client is told its usage."""
+        self._stop_telling()
         self._has_reported, report = True, self._report(self._line(is_complete=True))
         self._is_settled = await self._bookkeeper.settle(report, self._bill)
 
-    def tell_sent(self) -> None:
-        if line := self.item(self._choices[0]).take_line():
-            self._has_reported = True
-            self._bookkeeper.report(self._report(line), self._bill)
-
     def close(self, path: str) -> None:
+        self._stop_telling()
         outcome = self.outcome or ("complete" if self.status else "disconnected")
         times = self._queued_s, self._first_token_s, self._age_s
         trace = self._headers.get("traceparent", "")[:256], self._headers.get("tracestate", "")[:512]

@@ -104,8 +104,8 @@ class ParsedRequest(Struct, frozen=True, tag=True):
 
     @property
     def warms_cache(self) -> bool:
-        """It asks for nothing back, and so only that its prompt be prefilled."""
-        return self.prompts[0].stop_criteria.max_tokens == 0 and not self.options.echoes_prompt
+        """It asks for no token. Its prompt is billed, so that is prefilled, within its tenant's limits."""
+        return self.prompts[0].stop_criteria.max_tokens == 0
 
     @property
     def prompt_tokens(self) -> int:
