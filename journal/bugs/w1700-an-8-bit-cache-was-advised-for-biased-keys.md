@@ -25,6 +25,8 @@ A head has one scale, which a large bias takes up. The rotation spreads the bias
 Keys lose their biases before they are rounded, and their dimensions are evened out ([the design](../int8-kv-cache.md#keys-with-large-biases-or-gains)).
 Start-up refuses the option if too much of a bias is left.
 
+An independent test of 0.7 gave SmolLM2-135M's keys biases of 300. The 8-bit cache then changed 26.6% of its likeliest tokens, and its perplexity by 17.4%. Now it changes 1.0% and 0.1%, as with no biases.
+
 ## Test
 
 `tests/model/test_cache_dtype.py`.

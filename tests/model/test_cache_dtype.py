@@ -104,11 +104,15 @@ def error_of_8_bits(checkpoint):
         ((30, 400), {"qkv_bias": True}),
         ((1, 400), {"qkv_bias": True, "sinks": True}),
         ((30, 400), {"qkv_bias": True, "rotary_width": 16}),
+        ((30, 400), {"qkv_bias": True, "rotary_width": 32, "rotary_gain": 1.3}),
         ((1 / 50, 50), {"qk_norm": True}),
     ],
 )
 def test_large_biases_and_gains_of_keys_do_not_spoil_attention(factors, options):
-    checkpoint = WithOutliers([30, 31, 62, 63], factors, **options)  # RoPE turns these the least.
+    half = options["rotary_width"] // 2 if "rotary_gain" in options else 32
+    checkpoint = WithOutliers(
+        [half - 2, half - 1, 2 * half - 2, 2 * half - 1], factors, **options
+    )  # Turned least.
 
     check_biases(checkpoint.with_cache("int8"))
 

@@ -179,7 +179,8 @@ def _flattened(given: Fields, architecture: Architecture) -> Fields:
     fields |= _take(fields, "text_config")
     # `transformers` has written the second since version 5. Given both, it drops even the second's theta.
     older, newer = _take(fields, "rope_scaling"), _take(fields, "rope_parameters")
-    newer |= _take(newer, "full_attention")
+    of_windows = _take(newer, "sliding_attention") if architecture.rope_by_layer_type else {}
+    newer = _of_full_layers(older, newer) if architecture.rope_by_layer_type else newer
     if newer and any(newer.get(name) != value for name, value in older.items()):
         raise CheckpointError(
             "the model's rope_scaling differs from the rope_parameters beside it, and programs disagree on "
@@ -187,11 +188,24 @@ def _flattened(given: Fields, architecture: Architecture) -> Fields:
         )
     rope = newer or older or dict(architecture.default_rope)
     nested = {
-        f"{ROPE}sliding_attention.": _take(rope, "sliding_attention"),
+        f"{ROPE}sliding_attention.": of_windows,
         ROPE: rope,
         "quantization_config.": _take(fields, "quantization_config"),
     }
     return fields | {prefix + name: value for prefix, each in nested.items() for name, value in each.items()}
+
+
+def _of_full_layers(older: Fields, newer: Fields) -> dict[str, Any]:
+    """`transformers` passes over these two forms in silence, where other programs obey them."""
+    if "type" in older and "rope_type" not in older:
+        raise CheckpointError("programs disagree on the type in this model's rope_scaling; call it rope_type")
+    own = _nested(newer, "full_attention")
+    overruled = ("full_attention", "rope_type", "rope_theta") if own else ()
+    if stray := [name for name, value in newer.items() if value and name not in overruled]:
+        raise CheckpointError(
+            f"the field '{ROPE}{stray[0]}' must be under full_attention or sliding_attention in this model"
+        )
+    return own
 
 
 def _nested(fields: Fields, name: str) -> dict[str, Any]:

@@ -82,7 +82,8 @@ def _centres(config: Config, layer: int, biases: Floats) -> Floats:
     if layer in config.unrotated_layers or 2 * first.shape[-1] % TURNED_MULTIPLE:
         return np.zeros_like(biases)
     rope = config.window.rope if config.window and config.is_windowed(layer) else config.rope
-    turns = rotary(replace(config, context=SEGMENT_POSITIONS), rope).table
+    # Kernels rotate a centre by the true table, which gives it any gain.
+    turns = rotary(replace(config, context=SEGMENT_POSITIONS, rotary_gain=1.0), rope).table
     cos, sin = turns.cumsum(0)[-1] / SEGMENT_POSITIONS  # Unlike `sum`, it has a fixed order.
     turned = first * cos - second * sin, second * cos + first * sin
     return np.concatenate([*turned, rest * (not config.sinks)], -1)

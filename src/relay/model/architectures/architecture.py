@@ -46,6 +46,7 @@ class Architecture:
     gguf_roles: Mapping[str, str] = field(default_factory=dict)  # Ours, for those that GGUF names otherwise.
     gguf_adjacent_pairs: bool = False  # llama.cpp's converter permutes this one's Q and K weights.
     gains_less_one: bool = False  # Its RMSNorm multiplies by `1 + weight`, as Gemma's does.
+    rope_by_layer_type: bool = False  # Its `rope_parameters` has a table for each kind of layer.
     transposed_experts: bool = False  # In a folder, unless they are quantized.
 
     def hugging_face_name(self, name: str) -> str | None:

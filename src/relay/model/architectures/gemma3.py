@@ -2,9 +2,17 @@
 
 from msgspec.structs import replace
 
-from relay.model.architectures.architecture import ROPE, Architecture, Fields, layers_of_type, read_rope
+from relay.model.architectures.architecture import (
+    ROPE,
+    Architecture,
+    Fields,
+    layers_of_type,
+    read_rope,
+    rope_type,
+)
 from relay.model.config import Config, Rope, SlidingWindow
 from relay.model.entries import assumed, harmless
+from relay.model.errors import unsupported
 
 FULL_ATTENTION_EVERY = 6
 LOCAL_THETA = 10_000.0
@@ -20,7 +28,13 @@ def _windowed(config: Config, period: int) -> tuple[int, ...]:
     return tuple(layer for layer in range(config.layers) if (layer + 1) % period)
 
 
+def _refuse_yarn(scaling: str | None) -> None:
+    if scaling == "yarn":
+        raise unsupported("YaRN in Gemma 3, which has it in only some layers,")
+
+
 def _from_gguf(config: Config, fields: Fields) -> Config:
+    _refuse_yarn(fields.get("rope.scaling.type"))
     layers = _windowed(config, fields.get("attention.sliding_window_pattern", FULL_ATTENTION_EVERY))
     positions, rope = (
         fields.get("attention.sliding_window"),
@@ -32,6 +46,7 @@ def _from_gguf(config: Config, fields: Fields) -> Config:
 
 
 def _from_hugging_face(config: Config, fields: Fields) -> Config:
+    _refuse_yarn(rope_type(fields))
     usual = _windowed(config, fields.get("sliding_window_pattern", FULL_ATTENTION_EVERY))
     listed = layers_of_type(config, fields, "sliding_attention")
     layers = usual if listed is None else listed
@@ -66,4 +81,5 @@ GEMMA3 = Architecture(
         "post_ffw_norm": "post_feedforward_layernorm",
     },
     gains_less_one=True,
+    rope_by_layer_type=True,
 )

@@ -1,4 +1,7 @@
-"""YaRN, as a divisor for each rotary frequency, and a gain. Kernels know nothing of it."""
+"""YaRN, as a divisor for each rotary frequency, and a gain. Kernels know nothing of it.
+
+It applies to every layer that rotates, so an architecture with a RoPE for each kind of layer must refuse it.
+"""
 
 import math
 from decimal import Context, Decimal
@@ -42,6 +45,7 @@ def with_folders_yarn(config: Config, fields: Fields) -> Config:
     if rope_type(fields) != "yarn":
         return config
     given = {name: fields.get(ROPE + name) for name in _Yarn.__struct_fields__}
+    given["truncate"] = fields.get(f"{ROPE}truncate", True) or False  # `transformers` takes a null for false.
     return _with_yarn(config, _parsed(given, config))
 
 
@@ -73,10 +77,8 @@ def _parsed(given: Fields, config: Config) -> _Yarn:
 def _with_yarn(config: Config, yarn: _Yarn) -> Config:
     # DeepSeek's `mscale_all_dim` gives the gain to whole scores. Other models' goes to what is rotated.
     is_whole = yarn.mscale == yarn.mscale_all_dim > 0 and not yarn.attention_factor and yarn.attn_factor == 1
-    if (not is_whole if config.latent else yarn.mscale) or (
-        config.window and config.window.rope != config.rope
-    ):
-        raise unsupported("YaRN on only some of a model's scores")
+    if not is_whole if config.latent else yarn.mscale:
+        raise unsupported("YaRN with such an mscale")
     if yarn.attention_factor and yarn.attn_factor != 1:
         raise unsupported("YaRN with both an attention_factor and an attn_factor")
     gain = yarn.attention_factor or yarn.usual_gain * yarn.attn_factor
@@ -86,7 +88,7 @@ def _with_yarn(config: Config, yarn: _Yarn) -> Config:
     stretched = min(int(yarn.factor * yarn.original_max_position_embeddings), MAX_SIZE)
     if stretched > config.context:
         config = replace(config, context=stretched, stated_context=config.context)
-    if config.rotary_width and not config.latent:
+    if (config.rotary_width or config.unrotated_layers) and not config.latent:
         return replace(config, rotary_gain=gain)
     divisor_squared = config.score_divisor_squared or config.head_width
     return replace(config, score_divisor_squared=divisor_squared / (gain * gain * gain * gain))
