@@ -203,7 +203,8 @@ def _of_full_layers(older: Fields, newer: Fields) -> dict[str, Any]:
     overruled = ("full_attention", "rope_type", "rope_theta") if own else ()
     if stray := [name for name, value in newer.items() if value and name not in overruled]:
         raise CheckpointError(
-            f"the field '{ROPE}{stray[0]}' must be under full_attention or sliding_attention in this model"
+            f"the field '{ROPE}{stray[0]}', set to {newer[stray[0]]!r}, is not supported: in this model it "
+            "must be under full_attention or sliding_attention"
         )
     return own
 
