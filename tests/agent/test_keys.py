@@ -117,6 +117,13 @@ def test_a_gateway_on_loopback_demands_a_key_once_another_has_a_file(
     assert status_for(second, "sk-stray-0123456789") == 401
     assert file.read_text() == text
 
+    # A tenant's keys include those that only the file has.
+    file.write_text(f"{text}sk-fourth-0123456789 alice\n")
+    machines.wait_until(lambda: status_for(first, "sk-fourth-0123456789") == 200)
+    done = first.operate("keys", "revoke", "--tenant=alice", "--yes")
+    assert done.returncode == 0 and id_of(digest_of("sk-fourth-0123456789")) in done.stdout
+    machines.wait_until(lambda: status_for(first, "sk-fourth-0123456789") == 401)
+
 
 def test_many_keys_reach_a_newcomer_and_a_worker_and_come_back_from_that(machines: Machines) -> None:
     first = machines.serve("toy", "--no-worker")

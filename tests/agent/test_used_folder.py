@@ -150,6 +150,13 @@ def test_it_is_left_alone_while_0_6_uses_it_and_afterwards_0_6_cannot_open_it(tm
         (folder.path / "lock").open("a")
 
 
+def test_a_folder_that_has_been_opened_states_a_format_that_07_refuses(tmp_path: Path) -> None:
+    (tmp_path / MARK).touch()  # As 0.7 left it. That release takes any format up to 1.
+
+    with claimed_folder(tmp_path, "serve"):
+        assert int((tmp_path / MARK).read_text()) == FORMAT > 1
+
+
 def test_a_folder_of_a_later_format_is_refused(tmp_path: Path) -> None:
     (tmp_path / MARK).write_text(f"{FORMAT + 1}\n")
 

@@ -177,6 +177,17 @@ def test_no_machine_is_stranded_when_its_fellows_are_removed(shrunk, left, expec
     assert sizes(regrouped(roster.merge(removal), Shape(4))) == expected
 
 
+@pytest.mark.parametrize(("left", "expected"), [(13, [9, 4]), (9, [5, 4]), (5, [1, 4]), (4, [0, 4])])
+def test_a_small_cell_keeps_a_ring_when_all_of_the_first_are_removed(left, expected):
+    roster = regrouped(FOUNDED.merge(Roster({each: each for each in names(150)})), Shape(4))
+    first, second = cells(roster).values()
+    roster = roster.merge(Roster(removed=frozenset([*first, *second[left:]])))
+
+    roster = regrouped(roster, Shape(4))
+
+    assert sizes(roster) == expected and regrouped(roster, Shape(4)) == roster
+
+
 def test_every_gateway_holds_a_lone_pool_and_a_cell_whose_own_are_lost_gets_others():
     roster = FOUNDED.merge(Roster(gateways={each: Gateway(1, each, "") for each in names(6)}))
     assert staffing_with_gateways(roster, POOL.id, set(names(5))) == Catalog()

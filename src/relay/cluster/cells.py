@@ -132,7 +132,7 @@ def _can_found(shape: Shape, machines: Iterable[str]) -> bool:
 
 
 def _rescue(shape: Shape, members: Members, up: Members) -> dict[str, list[str]]:
-    """A cell that has too few for a ring is given up. The first is given more instead."""
+    """A cell that has too few for a ring is given up. The first is given some of another's instead."""
     first, *others = members
     lacking = next((id for id in reversed([*members]) if len(members[id]) < shape.stages), None)
     if not (others and lacking):
@@ -140,7 +140,9 @@ def _rescue(shape: Shape, members: Members, up: Members) -> dict[str, list[str]]
     if lacking != first:
         return {first: list(members[lacking])}
     donor, wanted = max(others, key=lambda id: len(up[id])), shape.machines_for(SEED_RINGS).total()
-    return {first: list(up[donor][-wanted:])} if up[donor] else {}
+    ring = shape.machines_for(1).total()
+    kept = ring * max(1, len(up[donor]) // ring // 2)  # Machines serve nobody while they move.
+    return {first: list(given)} if (given := up[donor][kept:][-wanted:]) else {}
 
 
 def within_quota(shape: Shape, cell: str, machines: Sequence[str], but_for: Collection[str]) -> list[str]:

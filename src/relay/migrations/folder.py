@@ -17,7 +17,7 @@ from relay.migrations.accounts.folder import migrate_accounts
 from relay.migrations.adapters import refuse_ignored_adapters
 from relay.migrations.keys import migrate_keys
 from relay.migrations.roster import migrate_roster
-from relay.system.disk import BARRIER, FolderInUseError, claimed
+from relay.system.disk import BARRIER, FORMAT, MARK, FolderInUseError, claimed, write_whole
 from relay.system.durable import make_folder
 
 
@@ -42,7 +42,7 @@ def migrate(folder: Path, keys_file: Path | None, tell: Callable[[str], None]) -
 
 
 def _shut_out_earlier_releases(folder: Path) -> None:
-    """Relay 0.6 and earlier check no format, but stop if they cannot open their lock. So that is a folder."""
+    """Relay 0.7 reads the format in the mark. Earlier ones stop if they cannot open their lock, as a file."""
     path = folder / BARRIER
     if path.is_file():
         with path.open("a") as lock:
@@ -52,3 +52,4 @@ def _shut_out_earlier_releases(folder: Path) -> None:
                 raise FolderInUseError(f"an earlier Relay is using {folder}; stop it first") from None
             path.unlink()
     make_folder(path)
+    write_whole(folder / MARK, str(FORMAT).encode())

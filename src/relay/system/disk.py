@@ -24,7 +24,7 @@ MARK, LOCK, FETCHED = "made-by-relay", "in-use", "files"
 LOGS, KV_CACHE = "logs", "kv-cache"
 BARRIER = "lock"  # An empty folder, which stops the builds that check no format. See `migrations`.
 # Of a state folder. A build that raises it writes the number into MARK before it converts anything.
-FORMAT = 1
+FORMAT = 2
 _PART = r"(?!\.\.?(/|\Z))[^/\x00-\x1f]+"
 NAME_PATTERN = rf"\A{_PART}(/{_PART})*\Z"  # A relative path with no `.`, `..` or control character.
 _EARLIER_MARKS = ("tls/worker/node-key.pem", "tls/etcd/node-key.pem")  # Of `serve` and `join`, and of `up`.

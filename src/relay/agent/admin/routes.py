@@ -35,6 +35,7 @@ from relay.cluster.keys.tenants import SetTenant
 from relay.cluster.roster import GATEWAY_SUFFIX, Roster, machine_of
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.control.changes.config import SetConfig
+from relay.coordinator.keys.keys_file import KeysFile
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import MAX_ADMIN_BYTES
@@ -177,12 +178,10 @@ class AdminApi:
         """A key that this gateway can name is revoked at once, however far behind the gateway is."""
         is_selection, lack, digests = body.tenant is not None or body.not_in is not None, None, None
         if not is_selection and self._gossiper.demands_keys:
-            digests = await asyncio.to_thread(_select_if_known, self._keys, body)
+            digests = await asyncio.to_thread(self._select_if_known, body)
         if digests is None:
             lack = await self._commands.try_to_read(surely=is_selection)
-            digests = await asyncio.to_thread(
-                _select_if_known if lack else key_commands.select, self._keys, body
-            )
+            digests = await asyncio.to_thread(self._select_if_known if lack else self._select, body)
         if digests is None or (lack and (body.dry_run or not digests)):
             raise ApiError(503, "not_confirmed", f"nothing has changed: {lack}")
         if not self._gossiper.demands_keys:
@@ -198,6 +197,17 @@ class AdminApi:
             why = f"those that this gateway knows of are revoked, but there may be more: {lack}"
             raise ApiError(503, "not_confirmed", why)
         return await asyncio.to_thread(key_commands.describe, keys, digests)
+
+    def _select(self, body: RevokeKeys) -> set[str]:
+        return key_commands.select(
+            self._keys, body, KeysFile(self._own_file).tenants if self._own_file else {}
+        )
+
+    def _select_if_known(self, body: RevokeKeys) -> set[str] | None:
+        try:
+            return self._select(body)
+        except key_commands.NoSuchKeyError:
+            return None
 
     async def _list_tenants(self, _: web.Request) -> object:
         await self._commands.sync()
@@ -274,13 +284,6 @@ def _query(request: web.Request, kind: type[Body]) -> Body:
         return msgspec.convert(dict(request.query), kind, strict=False)
     except msgspec.ValidationError as error:
         raise UserError(f"the query is malformed: {error}") from None
-
-
-def _select_if_known(keys: Keyring, body: RevokeKeys) -> set[str] | None:
-    try:
-        return key_commands.select(keys, body)
-    except key_commands.NoSuchKeyError:
-        return None
 
 
 def _now_ms() -> int:
