@@ -1,4 +1,4 @@
-"""A state folder that Relay 0.6 has used opens whole, and no earlier or later release's is misread.
+"""A state folder that Relay 0.6 or 0.7 has used opens whole, and no earlier or later release's is misread.
 
 That in `old_folders/0.6` was made by running that version:
 
@@ -9,7 +9,10 @@ That in `old_folders/0.6` was made by running that version:
     relay config set max-queue-s=10, and then kv-disk-gb=0 --model main
     five requests, relay keys revoke of leaked's key, and relay usage --strict --json > usage.json
 
-Both models were copies of the toy. The folder is here without its private keys, its etcd and those files.
+That in `old_folders/0.7` was made likewise, by commit b12e870e. There the machine that was removed was a
+gateway that had served, and the first was restarted between requests, so the accounts have three usage logs.
+
+Both models were copies of the toy. Each folder is here without its private keys, its etcd and those files.
 """
 
 import fcntl
@@ -37,8 +40,10 @@ from relay.transport import certificates
 from relay.transport.certificates import Authority
 from tests.agent.machines import machines as machines
 from tests.agent.machines import status_for
-from tests.agent.used_folder import OLD, copied
+from tests.agent.used_folder import USED, copied
 from tools.machines import Machines
+
+of_each_release = pytest.mark.parametrize("used", USED, ids=lambda path: path.name)
 
 
 def key_of(tenant: str) -> str:
@@ -72,10 +77,11 @@ def put_back_secrets(first: StateFolder, worker: StateFolder, ports: Ports) -> N
 
 
 @pytest.mark.long
+@of_each_release
 def test_it_serves_with_its_keys_revocations_settings_models_and_usage(
-    machines: Machines, tmp_path: Path
+    machines: Machines, tmp_path: Path, used: Path
 ) -> None:
-    folder = copied(tmp_path)
+    folder = copied(tmp_path, used)
     before = folder.roster
     put_back_models(tmp_path, folder)
     with closing(Ports()) as ports:
@@ -98,7 +104,7 @@ def test_it_serves_with_its_keys_revocations_settings_models_and_usage(
 
         machines.wait_until(lambda: all(status_of(f"/health?model={x}") == 200 for x in ("main", "small")))
 
-        assert printed("usage", "--strict") == json.loads((OLD / "usage.json").read_text())
+        assert printed("usage", "--strict") == json.loads((used / "usage.json").read_text())
         assert [status_for(first, key_of(each)) for each in ("acme", "bolt", "leaked")] == [200, 200, 401]
         for model in "main", "small":
             assert status_of("/v1/completions", json={"model": model, "prompt": "a", "max_tokens": 2}) == 200
@@ -112,18 +118,20 @@ def test_it_serves_with_its_keys_revocations_settings_models_and_usage(
     assert first.has_said("--kv-disk-gb=0 holds")
 
 
-def test_its_workers_copy_has_every_model_setting_key_and_removal() -> None:
-    first, secret = StateFolder(OLD / "first"), bytes.fromhex((OLD / "worker" / "seal-secret").read_text())
+@of_each_release
+def test_its_workers_copy_has_every_model_setting_key_and_removal(used: Path) -> None:
+    first, secret = StateFolder(used / "first"), bytes.fromhex((used / "worker" / "seal-secret").read_text())
 
-    roster, keys, _ = decrypt_copy(encrypted_parts(StateFolder(OLD / "worker")), secret)
+    roster, keys, _ = decrypt_copy(encrypted_parts(StateFolder(used / "worker")), secret)
 
     assert sorted(pool.names for pool in roster.catalog.current.values()) == [("main",), ("small",)]
     assert roster.catalog.settings.options.max_queue_s == 10 and roster.removed and roster.revoked
     assert keys == first.keys and keys.count_in_use() == 2
 
 
-def test_a_second_start_converts_nothing(tmp_path: Path) -> None:
-    folder = copied(tmp_path)
+@of_each_release
+def test_a_second_start_converts_nothing(tmp_path: Path, used: Path) -> None:
+    folder = copied(tmp_path, used)
 
     def start() -> dict[Path, bytes]:
         with claimed_folder(folder.path, "serve"):
