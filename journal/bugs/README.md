@@ -247,6 +247,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
+| [W3012](w3012-yarn-reached-layers-that-lack-it.md) | With YaRN, SmolLM3 and Gemma 3 were other models | mended |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
 | [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended |  |
 | [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended |  |
@@ -654,3 +655,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended |  |
 | [H3200](h3200-ctrl-c-left-a-lock-held.md) | Ctrl-C could hang `relay up`, or go unheeded | mended |  |
 | [W3201](w3201-a-short-ring-cut-prompts-and-refused-for-good.md) | While a machine was away, prompts were cut shorter, and good requests got a final 400 | mended |  |
+| [S3202](s3202-revoking-a-tenant-missed-the-file.md) | Revoking a tenant's keys missed those that only the keys file had | mended |  |
+| [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended |  |
+| [H3204](h3204-a-full-disk-froze-the-cells.md) | One gateway's full disk kept every cell from getting another gateway | mended |  |
+| [H3205](h3205-the-sound-cell-was-emptied.md) | Removing the first cell's dead machines stopped the sound cell | mended |  |
