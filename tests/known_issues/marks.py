@@ -3,6 +3,9 @@
 import pytest
 
 
-def known_issue(bug: str) -> pytest.MarkDecorator:
-    """The test must fail, and by an assertion. `journal/bugs/README.md` lists the bugs."""
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=bug)
+def known_issue(bug: str, *, always_shows: bool = True) -> pytest.MarkDecorator:
+    """The test must fail if the bug always shows, and only by an assertion.
+
+    `journal/bugs/README.md` lists the bugs.
+    """
+    return pytest.mark.xfail(strict=always_shows, raises=AssertionError, reason=bug)
