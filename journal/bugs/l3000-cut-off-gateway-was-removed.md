@@ -5,6 +5,7 @@ State: mended
 ## How it showed
 
 An independent test cut one of three gateways off from the others, but not from its clients. `relay remove` exited 0, and `relay usage --strict` then exited 0 with 15 of 55 requests (P202, P411).
+A later test needed only SIGTERM: the gateway that had stopped last was removed, with 40 of 50 requests on its disk alone.
 
 ## Cause
 

@@ -39,6 +39,7 @@ class UsageLogCopies:
     def __init__(self, folder: AccountsFolder, others: OtherGateways) -> None:
         self._folder, self._others = folder, others
         self._last_round: Versions = {}
+        self._synced: Versions = {}
         self._failed: set[str] = set()  # The gateways that could not be given their usage logs in that round.
         self._failing_since_s: dict[str, float] = {}
         self._stood_in_for: list[str] = []
@@ -63,9 +64,9 @@ class UsageLogCopies:
             self._folder.make_room()
             database.merge(pages)
         versions = database.versions()
-        sync(
-            self._folder.path
-        )  # Even with no pages, since the caller counts on whatever we say that we have.
+        if pages or versions != self._synced:  # The caller counts on all that we name, whoever wrote it.
+            sync(self._folder.path)
+            self._synced = versions
         return versions
 
     async def usage_logs_at(self, name: str) -> UsageLogs:
