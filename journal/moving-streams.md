@@ -40,6 +40,7 @@ The rest is the loop, TLS and threads. So a move costs a coordinator about 2 ms 
 
 A client cannot claim that standing. A `resume` has no grant, and a front calls a stream running only once it has seen a ring give it a token.
 A dishonest front can claim it for a request that was accepted, and so pass the queue, within four shares of a tenant whose key it holds.
+The start queue takes the front's word, since checking grants is the work that it spreads out.
 
 ## What lost
 
@@ -61,8 +62,19 @@ Single runs, on a busy host. No stream was wrong or failed in any. A hollow ring
 |---|---|---|---|
 | Hollow, 3 gateways, 4,500 streams with prompts of 1,000 | A kill | 11 | 6 |
 | Hollow, 6 gateways, 4,500 of 200 | A pause of 10 s | | 4 |
+| Hollow, 4 gateways, 3,897 of 4,000 | A kill | | 4.3 |
+| Hollow, 2 gateways, 2,815 of 2,000 | A pause of 1.5 s | | 4.3 |
 | Hollow, 2 gateways, 3,000 of 7,000 | A pause of 10 s | | **11** |
+| Real, 20 chats and 5,000 queued prompts of 4,000 | A pause of 1.5 s | 4 | 3 |
 | Real, a full ring and 500 tenants | A kill | All 25 that were watched | 2.6 |
 | Real, 40 chats of a tenant whose share is full | A lost gateway | In 0.7 all failed | None failed |
 
-The third row misses the aim of 10 s. Its one surviving coordinator takes 5 ms for each of 1,500 moves, on a whole core. So the gap is what one coordinator can admit, and a third gateway would halve the work.
+The row in bold misses the aim of 10 s. Its one surviving coordinator takes 5 ms for each of 1,500 moves, on a whole core. So the gap is what one coordinator can admit, and a third gateway would halve the work.
+In two rows a few percent of the streams were refused or still waiting as the load began, so they have odd counts. Moves between cells were run only in the simulator.
+
+## The scale tool
+
+- `--lose coordinator` kills a coordinator alone, and `--limit-every 10` gives limits to one tenant in ten of a running cluster again. One test has both, with 10,000 tenants. Its bills were exact.
+- A loss now waits until half the streams are running, and a stage's until another ring has some. If that never comes, the load runs to its end and is checked, and another follows. So the test demands a bystander again.
+- `churn`, with 0.3 of a core for an agent and its accounts together, passed in one run: none of 98 reads of etcd failed, no lease lapsed, and every total was exact.
+- Seven gateways with their workers in one process passed alone on five cores, in 65 s. Beside other work they failed ([H3250](bugs/h3250-workers-that-share-a-core-stay-down.md)).

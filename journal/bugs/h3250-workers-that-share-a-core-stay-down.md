@@ -6,7 +6,7 @@ State: open.
 
 `python -m tools scale --rings 2 --streams 60 --gateways 7 --hollow-processes 1` is the layout that 0.6 passed, and that was given up during 0.7.
 It was run again on five cores of a Xeon at 2.8 GHz, beside a second cluster and the linters. Before anything was lost, no ring served for 80 s, and all 60 streams were cut. None was wrong.
-Once the other work had ended, the same cluster served a second load through a lost gateway, with a longest gap of 4 s.
+Once the other work had ended, the same cluster served a second load through a lost gateway, with a longest gap of 4 s. A second run, alone on those cores, passed.
 
 ## Cause
 
