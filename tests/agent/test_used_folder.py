@@ -31,14 +31,14 @@ from relay.errors import UserError
 from relay.migrations.encrypted import decrypt_copy
 from relay.migrations.folder import migrate
 from relay.model.checkpoint import TOY
-from relay.system.disk import FORMAT, MARK
+from relay.system.disk import BARRIER, FORMAT, MARK
 from relay.system.processes import Ports
 from relay.transport import certificates
 from relay.transport.certificates import Authority
 from tests.agent.machines import machines as machines
 from tests.agent.machines import status_for
 from tests.agent.used_folder import OLD, copied
-from tools.machines import Machines
+from tools.machines import WAIT_TIMEOUT_S, Machines
 
 
 def key_of(tenant: str) -> str:
@@ -110,6 +110,44 @@ def test_it_serves_with_its_keys_revocations_settings_models_and_usage(
     )
     assert after.catalog.settings.options.max_queue_s == 10 and folder.keys.tenant("acme").weight == 3
     assert first.has_said("--kv-disk-gb=0 holds")
+
+
+@pytest.mark.long
+@pytest.mark.parametrize(
+    ("refused", "other"), [("main", "small"), ("small", "main")], ids=["served", "added"]
+)
+def test_a_model_with_an_adapter_is_refused_until_it_is_given_again_and_the_other_serves(
+    refused: str, other: str, machines: Machines, tmp_path: Path
+) -> None:
+    folder = copied(tmp_path)
+    put_back_models(tmp_path, folder)
+    (adapter := tmp_path / refused / "adapter_config.json").write_text("{}")
+    (folder.path / BARRIER).mkdir()  # As 0.7 leaves it, which went on serving the base.
+    with closing(Ports()) as ports:
+        put_back_secrets(folder, StateFolder(tmp_path / "worker"), ports)
+        first = machines.serve(str(tmp_path / "main"), "--max-queue-s=200", "--kv-disk-gb=5")
+        machines.wait_until(lambda: status_for(first, key_of("acme")) is not None)
+        machines.join("worker", first.token())
+
+        def reply_of(model: str) -> httpx.Response:
+            body, headers = {"model": model, "prompt": "a", "max_tokens": 2}, {"x-api-key": key_of("bolt")}
+            url = f"{first.url}/v1/completions"
+            return httpx.post(url, json=body, headers=headers, timeout=WAIT_TIMEOUT_S, trust_env=False)
+
+        machines.wait_until(lambda: reply_of(other).is_success)
+
+        assert (reply := reply_of(refused)).status_code == 503 and "refuses this model" in reply.text
+        assert first.has_said(f"{adapter.parent} has a LoRA adapter") and not first.has_said(
+            "as it was, since"
+        )
+        assert "has a LoRA adapter" in first.operate("model", "list", "--json").stdout
+
+        adapter.unlink()
+        assert (
+            first.operate("model", "replace", refused, str(adapter.parent), "--allow-downtime").returncode
+            == 0
+        )
+        machines.wait_until(lambda: reply_of(refused).is_success)
 
 
 def test_its_workers_copy_has_every_model_setting_key_and_removal() -> None:

@@ -24,6 +24,7 @@ from relay.agent.readiness import Readiness
 from relay.agent.roster import gossip
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.specs.model_files import ModelFiles
+from relay.agent.specs.vetting import Vetter
 from relay.agent.usage.accounts_child import AccountsChild
 from relay.agent.usage.front_words import FrontWords
 from relay.agent.usage.other_gateways import OtherGateways
@@ -90,6 +91,7 @@ class GatewayServices:
         self._etcd_in_use = EtcdInUse(self._folder, self.gossiper, machine.identity.pin, self.etcd_url)
         self.pool_controller = PoolController(self.gossiper, self._etcd_in_use, model_files, terminal.say)
         self.lost_specs = LostSpecs(self._folder, self.gossiper, model_files)
+        self._vetter = Vetter(self.gossiper, model_files, terminal.say)
         self._cell_keeper = CellKeeper(self.gossiper, self.pool_controller, terminal.say)
         self._readiness = Readiness(
             api.url(LOOPBACK), self.gossiper, self.etcd, self._etcd_in_use, terminal.say
@@ -154,6 +156,7 @@ class GatewayServices:
         self._announce()
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=frozenset({EDITION})))
+        await self._vetter.look_at_records()
         peer_port = stack.enter_context(closing(self._ports)).reserve()
         pool_status = PoolStatus(self._api.url(LOOPBACK), self.gossiper, self._control_servers)
         admin = AdminApi(
@@ -180,6 +183,7 @@ class GatewayServices:
             self.pool_controller.run,
             self._cell_keeper.run,
             self.lost_specs.run,
+            self._vetter.run,
             control_server.long_polls.watch,
             folder.control_server.keep_fresh,
             partial(self._etcd_in_use.run, partial(self._own_member, peer_port), persist),

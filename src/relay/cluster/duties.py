@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from relay.cluster.catalog import Phase
 from relay.cluster.cell_gateways import gateways_of
 from relay.cluster.joining.messages import Duties, PoolDuty, SpecSource
+from relay.cluster.refusals import refusal_of
 from relay.cluster.roster import Roster
 
 
@@ -17,6 +18,7 @@ class DutyTable:
         self._pools = {machine: catalog.pool_of(machine) for machine in roster.workers}
         self._sizes, self._departed = Counter(self._pools.values()), defaultdict[str, list[str]](list)
         self._gateways = {id: gateways_of(roster, id) for id in catalog.live}
+        self._refusals = {id: refusal_of(pool, catalog) for id, pool in catalog.live.items()}
         for machine, assignment in sorted(catalog.assignments.items()):
             if self._pools.get(machine) != assignment.former:
                 self._departed[assignment.former].append(machine)
@@ -35,7 +37,9 @@ class DutyTable:
             spec = catalog.pools[id].spec
             if not has_front:
                 return PoolDuty(id, spec, coordinators=coordinators)
-            return PoolDuty(id, spec, names, coordinators, machine in holders, size, departed)
+            return PoolDuty(
+                id, spec, names, coordinators, machine in holders, size, departed, self._refusals[id]
+            )
 
         pools = tuple(map(duty, catalog.live if has_front else filter(None, [own])))
         next_spec = self._next_spec(own) if own and machine in self._pools else ""

@@ -28,6 +28,7 @@ class PoolConfig(Struct, frozen=True):
     machines: int = 1  # Its workers in the roster. Cells get conversations in proportion.
     is_held: bool = True  # By this machine's coordinator.
     departed: tuple[str, ...] = ()  # Machines that have moved to other pools.
+    refusals: dict[str, str] = {}  # The names that it would have but for a refusal, each with the reason.
 
 
 class NodeConfig(Struct, frozen=True):

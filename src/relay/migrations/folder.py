@@ -14,7 +14,6 @@ from pathlib import Path
 
 from relay.errors import UserError
 from relay.migrations.accounts.folder import migrate_accounts
-from relay.migrations.adapters import refuse_ignored_adapters
 from relay.migrations.keys import migrate_keys
 from relay.migrations.roster import migrate_roster
 from relay.system.disk import BARRIER, FORMAT, MARK, FolderInUseError, claimed, write_whole
@@ -25,8 +24,6 @@ from relay.system.durable import make_folder
 def locked(state_dir: Path) -> Iterator[Path]:
     """As `claimed`, and closed to earlier releases for good. Raises FolderInUseError if one is using it."""
     with claimed(state_dir) as folder:
-        if not (folder / BARRIER).is_dir():  # Only at the upgrade, so that no later reboot is stopped.
-            refuse_ignored_adapters(folder)
         try:
             _shut_out_earlier_releases(folder)
         except OSError as error:

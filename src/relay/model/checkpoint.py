@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from relay.errors import UserError
-from relay.model.adapters import refuse_adapter
+from relay.model.adapters import refuse_adapter_in
 from relay.model.config import INT8_HEAD_MULTIPLE, Config, KvCacheDtype
 from relay.model.digests import Digests, tensor_digests
 from relay.model.errors import CheckpointError, unsupported
@@ -26,7 +26,7 @@ from relay.model.stored import KINDS, Extent, Source
 __all__ = ["TOY", "Checkpoint", "CheckpointError", "Config", "open_checkpoint"]
 
 TOY = Path(__file__).parent / "toy"
-_HUB_FOLDER = re.compile(r"/models--([^/]+?)--([^/]+)/snapshots/\w+$")
+HUB_FOLDER = re.compile(r"/models--([^/]+?)--([^/]+)/snapshots/\w+$")
 COMMIT = re.compile("[0-9a-f]{40}")
 LFS_POINTER = b"version https://git-lfs"
 
@@ -64,7 +64,7 @@ class Checkpoint:
     @property
     def title(self) -> str:
         """For messages. A folder from the Hub is named for its commit, which tells people nothing."""
-        if cached := _HUB_FOLDER.search(str(self.path)):
+        if cached := HUB_FOLDER.search(str(self.path)):
             return f"{cached[1]}/{cached[2]}"
         if COMMIT.fullmatch(self.name):  # A joiner's copy.
             return f"{self.config.weights / 1e6:,.0f}M@{self.name[:8]}"
@@ -162,8 +162,7 @@ def open_checkpoint(path: Path | None = None, digests: Digests | None = None) ->
     path = TOY if path is None else path.expanduser().absolute()
     with reading(path):
         if path.is_dir():
-            names = [each.name for each in path.iterdir()]
-            refuse_adapter(path, names, "move those files out, or serve a folder of links to the others")
+            refuse_adapter_in(path)
         path = model_in(path)
         return Checkpoint(path, _read(path), digests)
 

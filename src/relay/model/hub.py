@@ -6,8 +6,8 @@ Files are asked for by name, and only those that Relay will read. So the cache n
 import glob
 import re
 import sys
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable, Iterator, Set
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from threading import current_thread, main_thread
 from typing import Any, NamedTuple
@@ -31,7 +31,7 @@ from huggingface_hub.file_download import repo_folder_name
 from huggingface_hub.utils.tqdm import tqdm
 
 from relay.model.adapters import ADAPTER_CONFIG, refuse_adapter
-from relay.model.checkpoint import Checkpoint, open_checkpoint, reading
+from relay.model.checkpoint import HUB_FOLDER, Checkpoint, open_checkpoint, reading
 from relay.model.errors import CONVERT_A_HEAD, CheckpointError
 from relay.model.folder_tokenizer import SETTINGS, fallbacks_wanted
 from relay.model.gguf.file import HEAD_PREFIXES, model_name
@@ -76,17 +76,41 @@ def open_from_hub(model: HubId) -> Checkpoint:
     if model.quantization:
         return open_checkpoint(_fetch_gguf(snapshot, model.quantization, wants_head=False))
     folder = _fetch_folder(snapshot)
-    unknown = snapshot.unknown({*SMALL_FILES, *fallbacks_wanted(folder), ADAPTER_CONFIG} - {INDEX})
+    unknown = snapshot.unknown(_deciding_files(folder))
     if SETTINGS in unknown:  # Nearly every model has one.
         raise snapshot.lacks(SETTINGS)
     checkpoint = open_checkpoint(folder)
     if unknown:
-        raise CheckpointError(
-            f"the Hub does not answer, and the cache cannot say whether {model.repository} has "
-            f"{', '.join(unknown)}, which would change its answers. Start once with the Hub in reach. "
-            f"Or, if you know that the cache has the whole model, serve its folder: {folder}"
-        )
+        raise _cannot_say(model.repository, unknown, folder)
     return checkpoint
+
+
+def check_stored(folder: Path, stored: Set[str]) -> None:
+    """Raises CheckpointError unless these files of a cached folder are the whole model. It fetches none."""
+    found, commit, cache = HUB_FOLDER.search(str(folder)), folder.name, folder.parents[2]
+    assert found, folder
+    with reading(folder):
+        repository, deciding = f"{found[1]}/{found[2]}", _deciding_files(folder)
+    if (names := _listing(repository, commit, cache)) is None:
+        cached = {each: try_to_load_from_cache(repository, each, cache, commit) for each in deciding - stored}
+        if unknown := sorted(name for name, path in cached.items() if path is None):
+            raise _cannot_say(repository, unknown, folder)
+        names = [name for name, path in cached.items() if isinstance(path, str)]
+    _refuse_adapter(repository, names)
+    if missing := sorted(deciding.intersection(names) - stored):
+        raise CheckpointError(
+            f"{repository} was stored without {', '.join(missing)}, which changes its answers"
+        )
+
+
+def _listing(repository: str, commit: str, cache: Path) -> list[str] | None:
+    """The cache's, or else the Hub's, if that answers."""
+    with suppress(CachedRepoTreeNotFoundError):
+        return [each.path for each in get_cached_repo_tree(repository, revision=commit, cache_dir=cache)]
+    with suppress(Exception):  # The library lets its HTTP client's errors through.
+        about = model_info(repository, revision=commit, timeout=ANSWER_S)
+        return [file.rfilename for file in about.siblings or ()]
+    return None
 
 
 def fetch_from_hub(model: HubId) -> Path:
@@ -209,10 +233,27 @@ def _fetch_gguf(snapshot: _Snapshot, quantization: str, *, wants_head: bool) -> 
     return snapshot.complete([*map(str, [first] if is_whole else files)]) / first
 
 
+def _refuse_adapter(repository: str, names: Iterable[str]) -> None:
+    download = f"serve the FOLDER of `hf download {repository} --exclude 'adapter_*' --local-dir FOLDER`"
+    refuse_adapter(repository, names, download)
+
+
+def _deciding_files(folder: Path) -> set[str]:
+    """A model may have any of these, and would then give other answers."""
+    return {*SMALL_FILES, *fallbacks_wanted(folder), ADAPTER_CONFIG} - {INDEX}
+
+
+def _cannot_say(repository: str, unknown: list[str], folder: Path) -> CheckpointError:
+    return CheckpointError(
+        f"the Hub does not answer, and the cache cannot say whether {repository} has "
+        f"{', '.join(unknown)}, which would change its answers. Start once with the Hub in reach. "
+        f"Or, if you know that the cache has the whole model, serve its folder: {folder}"
+    )
+
+
 def _fetch_folder(snapshot: _Snapshot) -> Path:
     repository = snapshot.model.repository
-    download = f"serve the FOLDER of `hf download {repository} --exclude 'adapter_*' --local-dir FOLDER`"
-    refuse_adapter(repository, snapshot.listed() or snapshot.names, download)
+    _refuse_adapter(repository, snapshot.listed() or snapshot.names)
     if snapshot.silence is None and not any(name.endswith(".safetensors") for name in snapshot.names):
         raise CheckpointError(
             f"{repository} has no safetensors; if it has GGUF files, say {repository}:Q4_K_M"

@@ -19,6 +19,7 @@ from relay.agent.specs.cluster_spec import with_options
 from relay.agent.specs.new_spec import check_options, spec_for
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.joining.replica import Replica
+from relay.cluster.refusals import refusal_of
 from relay.cluster.roster import Roster, next_stamp
 from relay.cluster.settings import choice_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
@@ -291,7 +292,11 @@ class Models:
         catalog, workers = self._catalog, self._gossiper.roster.workers
         pool, step = catalog.pools[id], self._pool_controller.step_of(id)
         state = _state(catalog, id)
-        detail = pool.failure or (step.what if step and state in ("starting", "retiring") else "")
+        detail = (
+            pool.failure
+            or refusal_of(pool, catalog)
+            or (step.what if step and state in ("starting", "retiring") else "")
+        )
         machines = sum(catalog.pool_of(machine) == id for machine in workers)
         info = PoolInfo(id, pool.names, state, is_settled, machines=machines, detail=detail or None)
         if replica := self._files.replicas.get(pool.spec):

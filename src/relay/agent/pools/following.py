@@ -189,9 +189,10 @@ class Follower:
         return PoolConfig(
             duty.id,
             str(self._folder.record_of(self._spec_for(duty) or duty.spec)),
-            names,
+            () if duty.refusal else names,
             coordinators=(*own_coordinator, *duty.coordinators),
             machines=duty.machines,
             is_held=duty.is_held,
             departed=duty.departed,
+            refusals=dict.fromkeys(duty.names if duty.refusal else (), duty.refusal),
         )

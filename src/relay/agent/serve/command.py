@@ -5,6 +5,7 @@ from dataclasses import asdict, dataclass, replace
 from typing import Any
 
 import msgspec
+from msgspec import structs
 
 from relay.agent.host.preflight import check_serving, find_model
 from relay.agent.host.state_folder import StateFolder
@@ -74,7 +75,8 @@ def spec_of(command: ServeCommand, inherited: Inheritance, last_stamp: int, term
     recipe, held = command.recipe.with_flags(inherited.flags), inherited.held
     serving, stages, paths = recipe.serving, recipe.layout.stages, inherited.paths
     if command.checkpoint:
-        return write_spec(command.checkpoint, serving, recipe.layout, last_stamp, terminal)
+        written = write_spec(command.checkpoint, serving, recipe.layout, last_stamp, terminal)
+        return structs.replace(written, is_vetted=True)
     repeated = {name for name, value in command.flags.items() if inherited.last_flags.get(name) == str(value)}
     if held and "model" in inherited.flags:
         checkpoint, sibling = held.open(), None
@@ -98,4 +100,4 @@ def spec_of(command: ServeCommand, inherited: Inheritance, last_stamp: int, term
     )  # May have gone.
     check_serving(checkpoint, replace(serving, **unchecked), stages, terminal.say)
     written = write_spec(checkpoint, serving, recipe.layout, last_stamp, terminal)
-    return with_origins(written, [held] if held else [])
+    return with_origins(structs.replace(written, is_vetted=True), [held] if held else [])

@@ -14,6 +14,7 @@ from relay.agent.serve.spellings import changed_flags, place_of, with_spellings
 from relay.agent.specs.cluster_spec import recipe_at
 from relay.cluster.catalog import Catalog, Phase, Pool, give_same_tokens
 from relay.cluster.joining.replica import Replica
+from relay.cluster.refusals import refusal_of
 from relay.cluster.roster import Roster
 from relay.cluster.settings import MOST
 from relay.control.changes import precedence
@@ -146,13 +147,14 @@ class Planner:
         """A reboot serves whatever it still can, but a new command that is wrong stops the start."""
         recipe = recipe_at(self._folder, base.spec, roster.catalog) if base else None
         is_reboot = self._is_repeated or (recipe and not changed_flags(self._command.recipe, recipe))
-        if isinstance(error, MissingFieldsError) and not (base and self._has_kept_fields(base)):
+        lacks_fields = isinstance(error, MissingFieldsError) and not (base and self._has_kept_fields(base))
+        if lacks_fields or (base and self._is_unreadable(base)):
             others = [pool for pool in _that_may_serve(roster.catalog) if pool != base]
             if is_reboot and any(self._has_files(pool, roster) for pool in others):
                 return ONLY_OTHERS.format(error)
             raise UserError(str(error)) from None
         if is_reboot and base and self._has_files(base, roster):
-            return AS_IT_WAS.format(error)
+            return refusal_of(base, roster.catalog) or AS_IT_WAS.format(error)
         if is_reboot and any(self._has_files(x, roster) for x in _that_may_serve(roster.catalog)):
             return ONLY_OTHERS.format(error) + " Put it back, or run `relay model remove`."
         raise UserError(str(error)) from None
@@ -211,7 +213,7 @@ class Planner:
 
     def _is_worth_keeping(self, pool: Pool, successor: Pool, roster: Roster) -> bool:
         """Until its successor serves. A lone machine's has stopped, and its earlier flags bring it back."""
-        if self._lacks_fields(pool):  # Its workers cannot start, so they would never be handed over.
+        if self._is_unreadable(pool):  # Its workers cannot start, so they would never be handed over.
             return False
         is_alone = len(roster.machines.keys() - roster.removed) <= 1
         is_by_flags = pool.is_from_serve and not precedence.has_commands(pool.lineage, roster.catalog)
@@ -223,13 +225,14 @@ class Planner:
         held = self._folder.replica_of(pool.spec)
         return bool(held and any(name.endswith(SUFFIX) for name in held.spec.files))
 
-    def _lacks_fields(self, pool: Pool) -> bool:
+    def _is_unreadable(self, pool: Pool) -> bool:
+        """Whether an earlier release stored files that this one refuses to open."""
         held = self._folder.replica_of(pool.spec)
         try:
             if held:
                 held.open()
-        except CheckpointError as error:
-            return isinstance(error, MissingFieldsError)
+        except CheckpointError:
+            return bool(held and held.is_intact())
         return False
 
     def _has_files(self, pool: Pool, roster: Roster) -> bool:

@@ -80,7 +80,7 @@ def with_origins(replica: Replica, held: Iterable[Replica]) -> Replica:
     found = {name: kept[path] for name, path in replica.paths.items() if path in kept}
     origins = {name: str(each.original(there)) for name, (each, there) in found.items()}
     owner, _ = found.get(replica.spec.model, (replica, ""))
-    return replace(replica, origins=origins, is_original=owner.is_original)
+    return replace(replica, origins=origins, is_original=owner.is_original, is_vetted=owner.is_vetted)
 
 
 def with_new_drafter(replica: Replica) -> Replica:

@@ -48,6 +48,13 @@ class ModelFiles:
         self._folder.save_replica(replica)
         self.replicas = self.replicas | {replica.spec.id: replica}
 
+    def note_vetted(self, spec: str) -> None:
+        """Raises OSError."""
+        if held := self.replicas.get(spec):
+            self.use(replace(held, is_vetted=True))
+        elif record := self.record_of(spec):
+            self._folder.save_replica(replace(record, is_vetted=True))
+
     def record_of(self, spec: str) -> Replica | None:
         return self._folder.replica_of(spec)
 

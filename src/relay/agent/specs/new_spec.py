@@ -114,4 +114,6 @@ def _write(
     sibling = fetch_sibling(asked.model, serving, layout.stages)
     serving = with_draft_model(serving, checkpoint, layout.stages, notes, base.places.values(), sibling)
     check_serving(checkpoint, serving, layout.stages, notes.say)
-    return NewSpec(write_spec(checkpoint, serving, layout, stamp, notes), kept)
+    return NewSpec(
+        structs.replace(write_spec(checkpoint, serving, layout, stamp, notes), is_vetted=True), kept
+    )

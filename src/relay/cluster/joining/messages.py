@@ -129,6 +129,7 @@ class PoolDuty(Struct, frozen=True, omit_defaults=True):
     is_held: bool = False
     machines: int = 0
     departed: tuple[str, ...] = ()
+    refusal: str = ""  # Why its names must not be served.
 
 
 class Duties(Struct, frozen=True):

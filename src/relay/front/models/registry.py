@@ -28,6 +28,7 @@ from relay.transport.backoff import Backoff
 
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 2.0, 60.0  # After a model has failed to load.
 NOT_LOADED = "this front has not loaded the model; its log may say why"
+REFUSED = "Relay refuses this model as it was stored; `relay status` says why"
 
 log = structlog.get_logger()
 
@@ -169,7 +170,8 @@ class Models:
             return model
         wanted = addressee.model or next(iter(self._node_config.names), None)
         if wanted in self._node_config.names and wanted not in self._replicas:
-            raise not_serving(Problem(NOT_LOADED), to_operator=False)
+            is_refused = any(wanted in pool.refusals for pool in self._node_config.pools)
+            raise not_serving(Problem(REFUSED if is_refused else NOT_LOADED), to_operator=False)
         return await self.named(addressee.model if len(self._named_s) > 1 else None)
 
     def _to_resume(self, name: str | None, fingerprint: str) -> OpenModel | None:
@@ -180,7 +182,7 @@ class Models:
         found = []
         pools = self._node_config.pools
         for pool in sorted(pools, key=lambda each: (name not in each.names, not each.names)):
-            may_serve = name in (None, *pool.names) if pool.names else pool.machines > 0
+            may_serve = name in (None, *pool.names) if pool.names else pool.machines > 0 and not pool.refusals
             if may_serve and self._is_ready(pool.replica):
                 model = self._open[pool.replica]
                 if model.facts.system_fingerprint == without_cut(fingerprint):

@@ -31,7 +31,8 @@ async def gather_status(
         status = merged(
             [status, *await asyncio.gather(*(_ask_briefly(coordinators, keys, each) for each in others))]
         )
-    return replace(status, all_pools=sorted(configs))
+    refusals = sorted({why for config in configs.values() for why in config.refusals.values()})
+    return replace(status, all_pools=sorted(configs), notices=[*status.notices, *refusals])
 
 
 async def _ask(coordinators: Coordinators, keys: Keys, query: str) -> Status:
