@@ -144,6 +144,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Idle threads sleep, each on its own core, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps over 0.4 of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
   that every state is only a cache.
+- [Refusing a model that is already stored](stored-refusals.md). A note in the roster takes its names, and the other models are served.
 - [Features that were left out of 0.8](unreleased-features.md). `relay plan`, Gemma 4, Mistral 3 and sparse attention are kept as a patch.
 - [`relay plan`](relay-plan.md). The planner's own arithmetic for memory, and a few timed layers for speed. On four machines with `--poll`, memory was within 6% and speed within 32%. Without it, speed was up to 53% off, and on one shared host 116%.
 - [The large open models](large-open-models.md). Five families as options of one layer, latent attention on the ordinary kernel, and

@@ -15,9 +15,7 @@ Every tensor and field of the files that Relay reads is accounted for, but it ne
 A folder or a Hub repository with an adapter's files at its top is refused (`model/adapters.py`), the second before any download. Offline, the cache's listing is asked.
 Weights that have the adapter merged look just like its base, so their user says which they are by moving those files out. A GGUF adapter was already refused, for a missing field, and is now called what it is.
 
-A cluster that 0.6 had founded on such a folder went on serving the base, since only the base's files were stored. Now the gateway that was given the folder does not upgrade until
-the adapter is moved out (`migrations/adapters.py`). That is asked once, before the state folder changes. Asking at every start would let an adapter that someone later trains into the folder stop a reboot.
-A Hub id whose adapter was never downloaded cannot be seen in this way.
+A cluster that 0.6 had founded on such a folder went on serving the base: see [W3013](w3013-a-stored-adapter-was-served-as-its-base.md).
 
 ## Test
 

@@ -34,7 +34,7 @@ from relay.errors import UserError
 from relay.migrations.encrypted import decrypt_copy
 from relay.migrations.folder import migrate
 from relay.model.checkpoint import TOY
-from relay.system.disk import BARRIER, FORMAT, MARK
+from relay.system.disk import FORMAT, MARK
 from relay.system.processes import Ports
 from relay.transport import certificates
 from relay.transport.certificates import Authority
@@ -118,7 +118,6 @@ def test_it_serves_with_its_keys_revocations_settings_models_and_usage(
     assert first.has_said("--kv-disk-gb=0 holds")
 
 
-<<<<<<< HEAD
 @pytest.mark.long
 @pytest.mark.parametrize(
     ("refused", "other"), [("main", "small"), ("small", "main")], ids=["served", "added"]
@@ -126,10 +125,9 @@ def test_it_serves_with_its_keys_revocations_settings_models_and_usage(
 def test_a_model_with_an_adapter_is_refused_until_it_is_given_again_and_the_other_serves(
     refused: str, other: str, machines: Machines, tmp_path: Path
 ) -> None:
-    folder = copied(tmp_path)
+    folder = copied(tmp_path, USED[-1])  # 0.7 went on serving the base that 0.6 had stored.
     put_back_models(tmp_path, folder)
     (adapter := tmp_path / refused / "adapter_config.json").write_text("{}")
-    (folder.path / BARRIER).mkdir()  # As 0.7 leaves it, which went on serving the base.
     with closing(Ports()) as ports:
         put_back_secrets(folder, StateFolder(tmp_path / "worker"), ports)
         first = machines.serve(str(tmp_path / "main"), "--max-queue-s=200", "--kv-disk-gb=5")
@@ -147,23 +145,16 @@ def test_a_model_with_an_adapter_is_refused_until_it_is_given_again_and_the_othe
         assert first.has_said(f"{adapter.parent} has a LoRA adapter") and not first.has_said(
             "as it was, since"
         )
-        assert "has a LoRA adapter" in first.operate("model", "list", "--json").stdout
+        assert '"refused"' in first.operate("model", "list", "--json").stdout
 
         adapter.unlink()
-        assert (
-            first.operate("model", "replace", refused, str(adapter.parent), "--allow-downtime").returncode
-            == 0
-        )
+        assert first.operate("model", "replace", refused, str(adapter.parent), "--yes").returncode == 0
         machines.wait_until(lambda: reply_of(refused).is_success)
 
 
-def test_its_workers_copy_has_every_model_setting_key_and_removal() -> None:
-    first, secret = StateFolder(OLD / "first"), bytes.fromhex((OLD / "worker" / "seal-secret").read_text())
-=======
 @of_each_release
 def test_its_workers_copy_has_every_model_setting_key_and_removal(used: Path) -> None:
     first, secret = StateFolder(used / "first"), bytes.fromhex((used / "worker" / "seal-secret").read_text())
->>>>>>> next
 
     roster, keys, _ = decrypt_copy(encrypted_parts(StateFolder(used / "worker")), secret)
 

@@ -59,7 +59,11 @@ class Models:
 
     def every_pool(self) -> list[PoolInfo]:
         served = self._catalog.current.keys() - self._catalog.unconfirmed
-        return [self._describe(id, is_settled=id in served) for id in self._catalog.live]
+        infos = [self._describe(id, is_settled=id in served) for id in self._catalog.live]
+        refusals = {id: refusal_of(self._catalog.pools[id], self._catalog) for id in served}
+        return [
+            replace(x, state="refused", detail=why) if (why := refusals.get(x.pool)) else x for x in infos
+        ]
 
     async def add(self, asked: ServeModel) -> PoolInfo:
         names = tuple(dict.fromkeys(listed(asked.name)))
@@ -292,11 +296,7 @@ class Models:
         catalog, workers = self._catalog, self._gossiper.roster.workers
         pool, step = catalog.pools[id], self._pool_controller.step_of(id)
         state = _state(catalog, id)
-        detail = (
-            pool.failure
-            or refusal_of(pool, catalog)
-            or (step.what if step and state in ("starting", "retiring") else "")
-        )
+        detail = pool.failure or (step.what if step and state in ("starting", "retiring") else "")
         machines = sum(catalog.pool_of(machine) == id for machine in workers)
         info = PoolInfo(id, pool.names, state, is_settled, machines=machines, detail=detail or None)
         if replica := self._files.replicas.get(pool.spec):

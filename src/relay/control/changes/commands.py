@@ -10,7 +10,7 @@ DOWNTIME = "needs_downtime"  # The code of a refusal that `allow_downtime` would
 
 ModelName = Annotated[str, Meta(min_length=1, max_length=200)]
 Place = Annotated[str, Meta(pattern=r"\A[^\x00]{1,4096}\Z")]  # A path on the gateway's machine, or a Hub id.
-State = Literal["starting", "serving", "retiring", "closed", "abandoned"]
+State = Literal["starting", "serving", "retiring", "closed", "abandoned", "refused"]
 
 
 class NameModel(Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
