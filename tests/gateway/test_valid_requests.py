@@ -270,6 +270,24 @@ def test_two_people_at_one_device_are_two_tenants(user_id):
     assert first.tenant != second.tenant
 
 
+@pytest.mark.parametrize(
+    "user_id",
+    ["x" * 257, json.dumps({"device_id": "x" * 256, "account_uuid": "ann", "session_id": "1"}), "ann\ud800"],
+)
+def test_a_name_that_would_be_taken_for_another_is_refused_unless_a_key_names_the_tenant(user_id):
+    body = json.dumps(BASES[MESSAGES] | {"metadata": {"user_id": user_id}}).encode()
+
+    with pytest.raises(ApiError, match="a tenant's name"):
+        ROUTES[MESSAGES].prepare(body, MODEL, None)
+    assert ROUTES[MESSAGES].prepare(body, MODEL, "acme").tenant == "acme"
+
+
+@pytest.mark.parametrize("route", BASES)
+def test_no_route_merges_names_that_differ_in_half_a_character(route):
+    with pytest.raises(ApiError, match="a tenant's name"):
+        parse(route, user="ann\ud800")
+
+
 @pytest.mark.parametrize("route", BASES)
 def test_a_priority_or_a_tier_ranks_the_job(route):
     asked = {}, {"priority": 7, "service_tier": "flex"}, {"service_tier": "priority"}, {"priority": -(2**40)}
@@ -298,3 +316,15 @@ def test_the_only_model_is_not_described_under_anothers_name(cluster, route):
         own = http.get("/v1/models").json()["data"][0]["id"]
 
         assert [http.get(route, params={"model": name}).status_code for name in (own, "x")] == [200, 404]
+
+
+def test_an_echo_of_no_tokens_meets_its_tenants_limits(monkeypatch):
+    async def refuse(*_):
+        raise ApiError(429, "rate_limit_exceeded", "Over the limit.")
+
+    gateway = ScriptedGateway(MODEL)
+    monkeypatch.setattr(gateway, "start", refuse)  # Limits are checked as a stream starts.
+
+    reply = gateway.http.post("/v1/completions", json={"prompt": "x", "echo": True, "max_tokens": 0})
+
+    assert reply.status_code == 429
