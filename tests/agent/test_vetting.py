@@ -10,7 +10,7 @@ from huggingface_hub import hf_hub_download, snapshot_download
 from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
-from relay.agent.specs.vetting import Vetter
+from relay.agent.pools.vetting import Vetter
 from relay.cluster.duties import DutyTable
 from relay.errors import UserError
 from tests.agent.operations import Box, Site

@@ -20,11 +20,11 @@ from relay.agent.join.enrolment import note_gateways
 from relay.agent.pools.cell_keeper import CellKeeper
 from relay.agent.pools.lost_specs import LostSpecs
 from relay.agent.pools.pool_controller import PoolController
+from relay.agent.pools.vetting import Vetter
 from relay.agent.readiness import Readiness
 from relay.agent.roster import gossip
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.specs.model_files import ModelFiles
-from relay.agent.specs.vetting import Vetter
 from relay.agent.usage.accounts_child import AccountsChild
 from relay.agent.usage.front_words import FrontWords
 from relay.agent.usage.other_gateways import OtherGateways

@@ -73,7 +73,7 @@ class Replica(Struct, frozen=True):
     is_whole: bool
     is_original: bool = False  # The operator gave them to this machine, which fetches none.
     origins: dict[str, str] = {}  # The operator's own files, where those are not the ones in `paths`.
-    is_vetted: bool = False  # An original has passed the checks for a new model. See `agent.specs.vetting`.
+    is_vetted: bool = False  # An original has passed the checks for a new model. See `agent.pools.vetting`.
 
     @classmethod
     def load(cls, path: Path) -> "Replica":
