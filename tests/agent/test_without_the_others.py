@@ -5,7 +5,7 @@ from pathlib import Path
 from unittest.mock import AsyncMock, Mock
 
 from relay.agent import startup
-from relay.agent.admin.removal import remove
+from relay.agent.admin.removal import Removals
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.join import enrolment
 from relay.cluster.roster import Roster
@@ -16,7 +16,7 @@ def test_a_removal_that_is_forced_does_not_ask_for_the_lock() -> None:
     commands = Mock(spec=["confirm"], confirm=AsyncMock())
     gossiper = Mock(roster=Roster(machines={"ours": "", "theirs": ""}), answers=AsyncMock(return_value=True))
 
-    asyncio.run(remove(commands, gossiper, "theirs", "ours", guard=None))
+    asyncio.run(Removals(commands, gossiper, Mock(), Mock()).remove("theirs", "ours", force=True))
 
     assert commands.confirm.await_args.args[0].removed == {"theirs"}
 

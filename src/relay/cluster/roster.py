@@ -35,7 +35,7 @@ class EtcdChoice(Struct, frozen=True, order=True, omit_defaults=True):
     credentials: tuple[bytes, ...] = ()  # For that: an authority, a certificate and a key, or none.
 
 
-class Statement(Struct, frozen=True, order=True, array_like=True):
+class Statement(Struct, frozen=True, order=True, array_like=True, forbid_unknown_fields=True):
     """A gateway's or a front's last word on its usage. See `accounts.gaps`."""
 
     stamp: int = 0
@@ -44,7 +44,7 @@ class Statement(Struct, frozen=True, order=True, array_like=True):
     life: int = 0  # The stamp of the gateway's record. A front has none.
 
 
-class Written(Struct, frozen=True, order=True, array_like=True):
+class Written(Struct, frozen=True, order=True, array_like=True, forbid_unknown_fields=True):
     """How far a usage log is known to have got, and the days that it may have usage of."""
 
     version: int
