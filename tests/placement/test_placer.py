@@ -4,6 +4,7 @@ import sys
 
 import pytest
 
+from relay.placement.admission import CARRIED_STREAMS
 from tests.placement.events import Table
 
 TABLES = {
@@ -45,6 +46,30 @@ TABLES = {
         wait 0.1            -> a4 to 0
         hang_up a4          -> a4 off 0
         wait 0.1            -> a3 to 0
+    """),
+    "a stream that was running elsewhere passes every tenant, and a client's resume does not": ({}, """
+        ask a1                      -> a1 to 0
+        ask b1                      -> b1 to 0
+        ask c1
+        ask d1 resumed=3
+        ask e1 resumed=3 carried=1  -> e1 200, e1 to 0
+    """),
+    "carried streams are offered together to a ring that seems full, until it refuses one": ({}, """
+        mend 0 pages=20
+        wait 0.3
+        ask a1 resumed=3 carried=1  -> a1 200, a1 to 0
+        ask b1 resumed=3 carried=1  -> b1 200, b1 to 0
+        no_pages b1                 -> b1 off 0
+        ask c1 resumed=3 carried=1  -> c1 200
+        wait 0.3
+    """),
+    "a prompt whose prefill had begun elsewhere is next": ({}, """
+        ask a1              -> a1 to 0
+        ask b1              -> b1 to 0
+        ask c1
+        ask d1 carried=1    -> d1 200
+        hang_up a1          -> a1 off 0
+        wait 0.1            -> d1 to 0
     """),
     "no chat waits behind its tenant's longer prompts": ({}, """
         ask a1 tokens=1000  -> a1 to 0
@@ -180,6 +205,19 @@ TABLES = {
 def test_each_event_has_just_these_effects(story):
     settings, events = TABLES[story]
     Table(**settings).play(events)
+
+
+def test_no_new_request_starts_while_carried_streams_wait_for_the_rings_window():
+    table = Table()
+    for number in range(CARRIED_STREAMS + 1):
+        table.ask(f"a{number}", resumed=3, carried=1)
+
+    table.play(f"""
+        ask b1
+        wait 1
+        token a0
+        wait 0.1    -> a{CARRIED_STREAMS} to 0, b1 to 0
+    """)
 
 
 def calls_for_a_second(waiting: int) -> int:
