@@ -13,15 +13,28 @@ import pytest
 from relay.accounts.open_requests import AWAITED_S
 from relay.system.processes import wait_until
 from relay.transport.tls import trusting
-from tests.gateway.readings import TIMEOUT_S, Reading, connect, metric, request
+from tests.gateway.readings import TIMEOUT_S, Reading, metric, request
 from tools.certificates import issue
 from tools.machines import WAIT_TIMEOUT_S, Machine, Machines
 
 pytestmark = pytest.mark.long
 
 SCORED = {"logprobs": 20, "temperature": 0}  # A token then takes about 600 bytes.
-# Ethernet's packets and a small window, with which the kernel keeps a small buffer for the front too.
-NARROW = [(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**13), (socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1448)]
+
+
+@pytest.fixture(autouse=True)
+def narrow_connections(monkeypatch) -> None:
+    """Ethernet's packets and a small window, with which the kernel keeps a small buffer for the front too."""
+
+    def connect_narrowly(address: tuple[str, int], timeout: float | None = None, **_) -> socket.socket:
+        with socket.socket() as client:  # httpx sets its own options too late, once it has connected.
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**13)
+            client.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1448)
+            client.settimeout(timeout)
+            client.connect(address)
+            return client.dup()
+
+    monkeypatch.setattr(socket, "create_connection", connect_narrowly)
 
 
 @dataclass
@@ -29,7 +42,6 @@ class Served:
     machines: Machines
     gateway: Machine
     http: httpx.Client
-    slow: httpx.Client
 
     def wait_until_generated(self, choices: int) -> None:
         self.machines.wait_until(lambda: metric(self.http, "vllm:request_success_total") == choices)
@@ -52,17 +64,13 @@ def served(request, tmp_path) -> Iterator[Served]:
         gateway = machines.serve("toy", "--front-processes=1", *https)
         machines.wait_until(lambda: gateway.has_said("Serving at"))
         url, trust = gateway.url.replace("http", request.param), trusting(site.authority.read_bytes())
-        narrow = httpx.HTTPTransport(verify=trust, socket_options=NARROW)
-        with (
-            httpx.Client(base_url=url, verify=trust, timeout=TIMEOUT_S) as http,
-            httpx.Client(base_url=url, transport=narrow, timeout=10 * TIMEOUT_S) as slow,
-        ):
-            yield Served(machines, gateway, http, slow)
+        with httpx.Client(base_url=url, verify=trust, timeout=10 * TIMEOUT_S) as http:
+            yield Served(machines, gateway, http)
 
 
 def test_a_whole_reply_that_is_unread_when_its_front_must_exit_still_has_an_ending(served):
     body = request(n=64, max_tokens=500, **SCORED)  # Far more than a kernel would hold.
-    with served.slow.stream("POST", "/v1/completions", json=body) as reply:
+    with served.http.stream("POST", "/v1/completions", json=body) as reply:
         served.end_front(signal.SIGINT)
 
         assert json.loads(reply.read())["usage"]["completion_tokens"] == 64 * 500
@@ -70,7 +78,7 @@ def test_a_whole_reply_that_is_unread_when_its_front_must_exit_still_has_an_endi
 
 
 def test_a_lagging_stream_ends_with_what_it_was_sent_and_is_billed_for_that(served):
-    reading = Reading(served.slow, max_tokens=3000, **SCORED)
+    reading = Reading(served.http, max_tokens=3000, **SCORED)
     served.wait_until_generated(1)
 
     served.end_front(signal.SIGINT)
@@ -82,7 +90,7 @@ def test_a_lagging_stream_ends_with_what_it_was_sent_and_is_billed_for_that(serv
 
 
 def test_a_slow_readers_bill_follows_it_and_is_never_ahead_if_its_front_is_killed(served):
-    reading = Reading(served.slow, max_tokens=3000, **SCORED)
+    reading = Reading(served.http, max_tokens=3000, **SCORED)
     served.wait_until_generated(1)
     reading.until(1500)
     served.machines.wait_until(lambda: served.billed_tokens() >= 1500)
@@ -95,7 +103,7 @@ def test_a_slow_readers_bill_follows_it_and_is_never_ahead_if_its_front_is_kille
 
 
 def test_a_whole_reply_that_a_killed_front_cuts_is_not_billed(served):
-    with served.slow.stream("POST", "/v1/completions", json=request(max_tokens=3000, **SCORED)) as reply:
+    with served.http.stream("POST", "/v1/completions", json=request(max_tokens=3000, **SCORED)) as reply:
         served.end_front(signal.SIGKILL)
 
         with pytest.raises(httpx.TransportError):
@@ -109,14 +117,12 @@ def test_a_gateway_that_is_stopped_waits_for_the_bill_of_a_slow_reader_at_anothe
         gateway = machines.serve("toy")
         front = machines.join("front", gateway.token("--front"), "--front", "--front-processes=1")
         machines.wait_until(front.is_serving)
-        narrow = httpx.HTTPTransport(socket_options=NARROW)
         body = request(max_tokens=3000, stream=stream, **SCORED)
         with (
-            connect(front.url) as http,
-            httpx.Client(base_url=front.url, transport=narrow, timeout=10 * TIMEOUT_S) as slow,
-            slow.stream("POST", "/v1/completions", json=body) as reply,
+            httpx.Client(base_url=front.url, timeout=10 * TIMEOUT_S) as http,
+            http.stream("POST", "/v1/completions", json=body) as reply,
         ):
-            served = Served(machines, gateway, http, slow)
+            served = Served(machines, gateway, http)
             served.wait_until_generated(1)
             gateway.process.terminate()
             front.process.terminate()
