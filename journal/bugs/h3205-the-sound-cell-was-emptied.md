@@ -4,7 +4,7 @@ State: mended. Found by an independent test of cells under faults.
 
 ## How it showed
 
-Two cells had two rings each. The first cell's machines died, and were removed. Requests then failed, and an open stream stalled.
+Two cells had two rings each. The first cell's machines died, and were removed. Every request then got a 503 for 11 to 14 s, and an open stream stood still as long.
 
 ## Cause
 
