@@ -6,14 +6,14 @@ requests are pipelined, and so never sees such a client hang up. Here a connecti
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
 from http import HTTPStatus
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import httptools
 import msgspec
 from uvicorn.protocols.http.httptools_impl import HttpToolsProtocol, RequestResponseCycle
 
+from relay.front.http.outlet import Outlet
 from relay.gateway.errors import ApiError
 
 MAX_HEAD_BYTES = 32 * 2**10
@@ -23,26 +23,25 @@ MAX_BODY_PIECES = 16_384  # Each is a call into Python, and a chunked body can m
 IDLE_S = 75  # Longer than clients keep a connection, so that we do not close it as they reuse it.
 MAX_IDLE_CONNECTIONS = 2048  # Those without a whole request. Beyond this the oldest is closed.
 FEED_BYTES = 8 * 2**10  # The limits are checked after each such slice of what has arrived.
+NO_PROXY = ApiError(400, "invalid_http", "This is no proxy.")
 
 
 class _Pipelined(Exception):
     """Stops the parser, which has no other way to be stopped."""
 
 
-def _write_chunk(transport: asyncio.Transport, part: bytes) -> bool:
-    """False if it must wait its turn."""
-    if transport.is_closing() or transport.get_write_buffer_size():
-        return False
-    transport.write(b"%x\r\n%b\r\n" % (len(part), part))
-    return True
-
-
 class BoundedConnection(HttpToolsProtocol):
     _idle: ClassVar[dict["BoundedConnection", asyncio.TimerHandle]] = {}  # Oldest first.
 
+    transport: Outlet
     _head_bytes = 0  # Read since the last piece of a body or the end of a request. Trailers count too.
     _body_pieces = 0
     _is_pipelined = False
+
+    def __init__(self, *args: Any, answer_to_probe: Callable[[], ApiError] = lambda: NO_PROXY) -> None:
+        """A load balancer's *probe* is a CONNECT, which is refused at once. The status says how we are."""
+        super().__init__(*args)
+        self._answer_to_probe = answer_to_probe
 
     def is_sending(self, cycle: RequestResponseCycle | None) -> bool:
         """Whether some of that request's reply has yet to reach the kernel."""
@@ -51,14 +50,12 @@ class BoundedConnection(HttpToolsProtocol):
         return not cycle.response_complete or self.transport.get_write_buffer_size() > 0
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
-        super().connection_made(transport)
+        super().connection_made(Outlet(transport, self))
         self._await_head(IDLE_S)
 
     def connection_lost(self, exc: Exception | None) -> None:
+        self.transport.on_lost()
         self._stop_waiting()
-        self._unset_keepalive_if_required()  # After a reset uvicorn leaves its timer, which holds us.
-        if self.cycle:  # It refers to us, and a cycle would wait for the collector.
-            self.cycle.scope.pop("short_cut", None)  # type: ignore[typeddict-item]
         super().connection_lost(exc)
 
     def data_received(self, data: bytes | memoryview) -> None:
@@ -80,14 +77,13 @@ class BoundedConnection(HttpToolsProtocol):
 
         We take up no offer, so a new parser reads that request again without it.
         """
-        self._unset_keepalive_if_required()
         try:
             self.parser.feed_data(piece)
         except httptools.HttpParserError:
             self.send_400_response("Invalid HTTP request received.")
         except httptools.HttpParserUpgrade as offer:
             if (method := self.parser.get_method()) == b"CONNECT":
-                return self.send_400_response("This is no proxy.")
+                return self._refuse(self._answer_to_probe())
             lines = [b"%b %b HTTP/%b" % (method, self.url, self.parser.get_http_version().encode())]
             lines += [b"%b: %b" % header for header in self.headers if header[0] != b"upgrade"]
             self.parser = httptools.HttpRequestParser(self)
@@ -110,12 +106,8 @@ class BoundedConnection(HttpToolsProtocol):
     def on_headers_complete(self) -> None:
         if not self.parser.should_upgrade():
             self._stop_waiting()
-            self.scope["short_cut"] = self._short_cut  # type: ignore[typeddict-unknown-key]
+            self.scope["outlet"] = self.transport  # type: ignore[typeddict-unknown-key]
             super().on_headers_complete()
-
-    def _short_cut(self) -> Callable[[bytes], bool] | None:
-        """For more of a streamed reply, once its head has been sent: a way past ASGI's layers."""
-        return partial(_write_chunk, self.transport) if self.cycle.chunked_encoding else None
 
     def on_body(self, body: bytes) -> None:
         self._head_bytes = 0
@@ -129,9 +121,17 @@ class BoundedConnection(HttpToolsProtocol):
 
     def on_response_complete(self) -> None:
         self.cycle.body = bytearray()  # A refused request leaves its body unread.
-        super().on_response_complete()
-        if not self.transport.is_closing():
-            self._await_head(IDLE_S)  # Unlike uvicorn's timer, this one is not put off by a trickle of bytes.
+        self.flow.resume_reading()
+        self._await_head_if_idle()
+
+    def resume_writing(self) -> None:
+        super().resume_writing()
+        self._await_head_if_idle()
+
+    def _await_head_if_idle(self) -> None:
+        """Unlike uvicorn's timer, this one begins once the reply is sent, and no trickle puts it off."""
+        if not (self.transport.is_closing() or self.is_sending(self.cycle) or self in self._idle):
+            self._await_head(IDLE_S)
 
     def _await_head(self, limit_s: float) -> None:
         self._stop_waiting()
