@@ -665,3 +665,5 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended |  |
 | [H3204](h3204-a-full-disk-froze-the-cells.md) | One gateway's full disk kept every cell from getting another gateway | mended |  |
 | [H3205](h3205-the-sound-cell-was-emptied.md) | Removing the first cell's dead machines stopped the sound cell | mended |  |
+| [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended |  |
+| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |

@@ -82,3 +82,6 @@ def test_a_stage_and_then_a_gateway_are_drained_under_a_stream(tmp_path: Path) -
         assert second.operate("drain", f"{first.name}-gateway").returncode == 0
         assert answer.result(timeout=1) == decode(whole_model(open_checkpoint()), PROMPT, Sampling(1), TOKENS)
         assert second.is_serving() and not first.is_serving()
+
+        assert "no other gateway serves" in first.operate("remove", second.name).stderr
+        assert second.is_serving() and not first.folder.roster.removed

@@ -58,7 +58,7 @@ class Cluster(Agents):
 
         asked = min(self.linked)
         gossiper = AsyncMock(roster=self.roster, answers=AsyncMock(return_value=False))
-        removals = Removals(Mock(confirm=confirm), gossiper, Mock(call=call), Mock())
+        removals = Removals(Mock(confirm=confirm), gossiper, Mock(call=call), Mock(), Mock())
         return await removals.remove(name, asked, force=force)
 
     async def gaps_of(self, day: int | None = None) -> set[tuple[str, str]]:

@@ -1,6 +1,8 @@
 """`relay up` and `relay fault`, as real processes."""
 
+import json
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -260,6 +262,19 @@ def test_a_cluster_that_listens_beyond_loopback_makes_a_key_and_keeps_it(tmp_pat
             up.terminate()
             up.wait()
     assert len(keys) == 4
+
+
+def test_a_run_with_fewer_gateways_has_the_usage_of_the_others(tmp_path: Path) -> None:
+    options = replace(SMALLEST, state_dir=tmp_path)
+    with local_cluster(replace(options, gateways=2)) as earlier:
+        complete(earlier.gateway_urls[1])
+    shutil.rmtree(earlier.folder("sydney-1").accounts)  # As if it had yet to get its copy.
+
+    with local_cluster(options):
+        usage = relay("usage", "--json", "--strict", f"--state-dir={tmp_path}")
+
+    assert usage.returncode == 0, usage.stderr
+    assert [(row["requests"], row["output_tokens"]) for row in json.loads(usage.stdout)] == [(1, 24)]
 
 
 def test_with_keys_and_no_home_it_sees_its_cluster_serve(tmp_path: Path) -> None:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from relay.agent.admin.commands import Commands
 from relay.agent.etcd.connection import EtcdConnection, pool_prefix, with_edition
 from relay.agent.etcd.in_use import EtcdInUse
+from relay.agent.etcd.lock import Turn
 from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.plan import Member, View
@@ -38,12 +39,7 @@ class Drains:
         planning = {} if name.endswith(GATEWAY_SUFFIX) else await self._pools.planning()
         async with self._commands.exclusively() as turn:
             with _explained(name):
-                roster = self._gossiper.roster
-                views = {
-                    pool: foreseen(await turn.etcd.snapshot(pool), roster.removed)
-                    for pool in roster.catalog.live
-                }
-                its_views = {pool: view for pool, view in views.items() if name in view.members}
+                roster, its_views = self._gossiper.roster, await self._views_with(name, turn)
                 needs = {id: planning.get(pool.spec) for id, pool in roster.catalog.live.items()}
                 members = {
                     pool: drainable(view, name, needs.get(pool))
@@ -51,6 +47,20 @@ class Drains:
                 }
                 await turn.write(*await _requests(turn.etcd, members))
         return members
+
+    async def check_heir(self, machine: str, turn: Turn) -> None:
+        """Raises ApiError if that machine's gateway is the last to serve some pool."""
+        with _explained(name := machine + GATEWAY_SUFFIX):
+            for view in (await self._views_with(name, turn)).values():
+                if not (view.members[name].draining or _has_heir(view, view.members[name])):
+                    raise ApiError(409, "no_successor", "no other gateway serves; join one first")
+
+    async def _views_with(self, name: str, turn: Turn) -> dict[str, View]:
+        roster = self._gossiper.roster
+        views = {
+            pool: foreseen(await turn.etcd.snapshot(pool), roster.removed) for pool in roster.catalog.live
+        }
+        return {pool: view for pool, view in views.items() if name in view.members}
 
     async def finish(self, name: str, members: dict[str, Member]) -> None:
         """Returns once the node holds no stage and no stream."""
@@ -100,15 +110,19 @@ def drainable(view: View, name: str, needs: Settings | None = None) -> Member:
         raise ApiError(404, "no_such_node", f"no running node is called {name}; `relay status` lists them")
     needed = {spec.worker for plan in view.plans.values() if not plan.may_part for spec in plan.stages}
     is_needed = member.role == "gateway" or member.peer in needed
-    others = (each for each in view.members.values() if each.role == member.role and each != member)
-    has_heir = any(
-        not (each.draining or each.front_is_stopping or view.generation_of(each.peer)) for each in others
-    )
-    if is_needed and not (has_heir or member.draining or (needs and can_do_without(member, view, needs))):
+    may_leave = member.draining or _has_heir(view, member)
+    if is_needed and not (may_leave or (needs and can_do_without(member, view, needs))):
         too_few = "no spare could take its stage, nor can its ring do without it"
         lack = "no other gateway serves" if member.role == "gateway" else too_few
         raise ApiError(409, "no_successor", f"{name} is not drained, since {lack}; join one first")
     return member
+
+
+def _has_heir(view: View, member: Member) -> bool:
+    others = (each for each in view.members.values() if each.role == member.role and each != member)
+    return any(
+        not (each.draining or each.front_is_stopping or view.generation_of(each.peer)) for each in others
+    )
 
 
 def is_drained(view: View, member: Member) -> bool:

@@ -18,6 +18,7 @@ from relay.accounts import gaps
 from relay.accounts.holders import holders_of
 from relay.accounts.totals import Gap, day_of
 from relay.agent.admin.commands import Commands
+from relay.agent.admin.draining import Drains
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.roster.operator_actions import removal_of
 from relay.agent.usage.accounts_child import AccountsChild
@@ -33,9 +34,15 @@ class Removals:
     """Methods raise ApiError or UserError."""
 
     def __init__(
-        self, commands: Commands, gossiper: Gossiper, accounts: AccountsChild, fronts: FrontWords
+        self,
+        commands: Commands,
+        gossiper: Gossiper,
+        accounts: AccountsChild,
+        fronts: FrontWords,
+        drains: Drains,
     ) -> None:
         self._commands, self._gossiper, self._accounts, self._fronts = commands, gossiper, accounts, fronts
+        self._drains = drains
 
     async def remove(self, node: str, caller: str, *, force: bool) -> list[Gap]:
         """Returns what it has given up. `caller` is the machine on which the command was given."""
@@ -44,11 +51,13 @@ class Removals:
         change = removal_of(node, roster := self._gossiper.roster)
         has_usage = name in {*roster.gateways, *roster.fronts} - roster.removed
         is_running_gateway = not force and await self._gossiper.answers(name)
-        async with self._commands.exclusively() if is_running_gateway else nullcontext():
+        async with self._commands.exclusively() if is_running_gateway else nullcontext() as turn:
             if caller in self._gossiper.roster.removed:
                 raise UserError(f"nothing has changed: {caller} has just been removed")
             if has_usage and not force:
                 with _as_refusal():
+                    if turn:
+                        await self._drains.check_heir(name, turn)
                     change = change.merge(
                         await self._account_for(name, is_running_gateway=is_running_gateway)
                     )

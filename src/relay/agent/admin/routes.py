@@ -74,7 +74,7 @@ class AdminApi:
         self._models = Models(gossiper, pool_controller, self._commands)
         self._config = Config(gossiper, self._models, pool_controller.files, self._commands)
         self._gossiper, self._own_file, self.fronts = gossiper, own_file, fronts
-        self._removals = Removals(self._commands, gossiper, accounts, fronts)
+        self._removals = Removals(self._commands, gossiper, accounts, fronts, self._drains)
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
     def routes(self, check_caller: Callable[[web.Request], Holder]) -> list[web.RouteDef]:

@@ -4,7 +4,7 @@ Each agent has a thread of this process, and its own state folder. They are admi
 server, and their nodes reach etcd through its guard. Two things differ from real machines: names are given
 and not drawn, and all share one copy of the model's files.
 
-Every start founds a new cluster, since the last run's machines may not be this one's. Only the keys stay.
+Every start founds a new cluster, since the last run's machines may not be this one's. Keys and usage stay.
 """
 
 import asyncio
@@ -54,6 +54,7 @@ from relay.system.processes import (
 from relay.system.terminal import Terminal
 from relay.system.unsaved import nodes_input
 from relay.testbed.cluster import probes
+from relay.testbed.cluster.earlier_usage import gather_usage
 from relay.testbed.cluster.fault_server import FaultServer, Service, serving
 from relay.testbed.cluster.layout import Places, Role, roles
 from relay.testbed.cluster.options import Options
@@ -124,6 +125,7 @@ class Supervisor:
         machines = {name: _start_afresh(each) for name, each in folders.items()}
         origin.save_roster(Roster(machines=machines))
         gather_keys(self._state_dir, origin, self.options, self._terminal.say)
+        gather_usage(self._state_dir, origin, {role.name for role in everyone if role.is_gateway})
         make_first_keys(origin, self.options, self._terminal.say)
         api = replace(_part(self.options, ApiOptions), front_processes=self.options.front_processes or 1)
         ports = chain(self.api_ports, iter(self._ports.reserve, None))
