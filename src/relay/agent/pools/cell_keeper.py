@@ -1,7 +1,7 @@
 """A gateway's shell around `changes.growth`.
 
 The first few gateways by name look, and each leaves a change to those before it for a while, since one with a
-full disk can record none. Each reads etcd before each change, so one that is cut off from the rest changes nothing.
+full disk can record none. Each reads etcd first, so one that is cut off from the rest changes nothing.
 """
 
 import asyncio
