@@ -12,7 +12,7 @@ Totals asked only gateways. A front keeps every count until it is saved, so in b
 
 ## Fix
 
-Each process of a front keeps telling its agent how old its oldest unsaved report is. A total waits until every front has said that it has saved all that it had when the total was asked for, and names any that has not within 5 s. See [statements](../usage-statements.md).
+Each process of a front keeps telling its agent how old its oldest unsaved report is. A total waits until every front has said that it has saved all that it had when the total was asked for, and names any that has not within 10 s. See [statements](../usage-statements.md).
 
 ## Test
 
@@ -20,4 +20,4 @@ Each process of a front keeps telling its agent how old its oldest unsaved repor
 
 ## Cost
 
-A total takes half a second to a second longer, and 5 s while a front is silent. A front that is dead needs `--force`, and until then `--strict` fails.
+A total takes half a second to a second longer, and 10 s while a front is silent. A front that is dead needs `--force`, and until then `--strict` fails.

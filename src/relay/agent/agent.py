@@ -163,7 +163,7 @@ class Agent:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
             await self._stop.wait()
         self._has_ended = True
-        await self._poller.give_last_word()
+        await self._poller.give_last_word(is_hurried=not self._drain.is_set())
         if self._has_lost_usage:
             raise UserError("this machine has stopped with usage that it could not save, as is said above")
 

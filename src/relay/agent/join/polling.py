@@ -28,7 +28,7 @@ from relay.errors import UserError
 from relay.transport.certificates import is_due
 
 EVERY_S = 0.5
-TIMEOUT_S = 3.0
+TIMEOUT_S, LAST_WORD_S = 3.0, 10.0
 LEAST_SKEW_S = 60.0
 # Of a certificate's life. By a clock that is far ahead of a gateway's, even a new one is due.
 LEAST_SHARE_BETWEEN_RENEWALS = 0.01
@@ -76,11 +76,12 @@ class UpdatePoller:
                 pause_s = min(self._witness.pause_s(), POLL_HELD_S) if self._witness else EVERY_S
                 await asyncio.sleep(began_s + pause_s - time.monotonic())
 
-    async def give_last_word(self) -> None:
+    async def give_last_word(self, *, is_hurried: bool) -> None:
         """A machine with only a front says that it has stopped, or totals would go on waiting for it."""
         if self._machine.identity.is_front:
+            timeout_s = TIMEOUT_S if is_hurried else LAST_WORD_S
             with suppress(NoAnswerError, UserError):
-                async with aclosing(UpdateSource(self._credentials, TIMEOUT_S)) as source:
+                async with aclosing(UpdateSource(self._credentials, timeout_s)) as source:
                     await self._ask(source)
 
     async def _ask(self, source: UpdateSource) -> tuple[str, ClusterUpdate]:

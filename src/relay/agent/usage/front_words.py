@@ -22,7 +22,7 @@ from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.own_front import FrontWord
 from relay.gateway.errors import ApiError
 
-SAVING_S = 5.0  # For every front to save what it had when the question was asked, and to say so.
+SAVING_S = 10.0  # For every front to save what it had when the question was asked, and to say so.
 STOPPING_S = 20.0  # A front waits less long than this for its usage to be saved.
 ASK_EVERY_S = 0.2
 ASKED_S = 5.0  # A request to stop stays in the updates for this long.
@@ -76,8 +76,8 @@ class FrontWords:
         )
 
     async def gaps_of(self, machines: Collection[str]) -> list[Gap]:
-        began_s, awaited = time.monotonic(), dict.fromkeys(machines, FrontWord())
-        while awaited and time.monotonic() < began_s + SAVING_S:
+        began_s, awaited = time.monotonic(), dict.fromkeys(machines, FrontWord(math.inf))
+        while awaited.keys() - {*self._gossiper.silent} and time.monotonic() < began_s + SAVING_S:
             await asyncio.sleep(ASK_EVERY_S)
             waited_s = time.monotonic() - began_s
             words = await self._ask_everywhere([])

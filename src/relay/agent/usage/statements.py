@@ -17,6 +17,7 @@ from relay.cluster.roster import Statement
 from relay.gateway.errors import ApiError
 
 LOOK_EVERY_S = 0.5
+TELLING_S = 20.0  # For another gateway to take our last statement.
 LEVEL_LOOK_S = ASK_EVERY_S / 2  # So an old disk is noted before the first total has had the fronts' words.
 
 
@@ -49,7 +50,16 @@ class Statements:
             warn(f"Keep this machine's disk, since {error}")
         self._has_stopped = not has_lost_usage
         await self._state()
-        await self._gossiper.spread()
+        deadline_s = time.monotonic() + TELLING_S
+        while self._gossiper.answering and not self._is_roster_elsewhere and time.monotonic() < deadline_s:
+            await self._gossiper.spread()
+            await asyncio.sleep(LEVEL_LOOK_S)
+
+    @property
+    def _is_roster_elsewhere(self) -> bool:
+        return self._gossiper.roster.digest() in {
+            each.roster_digest for each in self._gossiper.answering.values()
+        }
 
     async def _state(self) -> None:
         """Or not, while this gateway is behind or its front cannot save its counts. The last then stands."""
