@@ -49,3 +49,19 @@ A bare quote, then closing brackets, then a raw line break is byte for byte a fi
 Both are taken for the string's end, and `steered` shows where Relay then stepped in.
 
 Regexes and Lark grammars mask the draw before it is made, so nobody knows the model's own. Their replies have no `steered`.
+
+## Testing the default
+
+The toy cannot write a valid value by itself, so after this change most tests of guided output sent `steer`, and no stage was killed inside a call that was not steered. An independent review noticed.
+Biases and penalties now lure a small model into a value of its own, and then to its closing marks.
+
+| test | what it does with no `steer` |
+|---|---|
+| `tests/gateway/test_dialects.py` | Kills a real stage inside a call, and resumes inside one, in three dialects. |
+| `tests/simulator/test_unsteered_calls.py` | Resumes calls and crashes machines inside their values, with attention, hybrid and windowed models. Half of the calls must fail at the same token. |
+| `tests/simulator/test_steered.py` | Guides answers of those three kinds of model too. |
+| `tests/simulator/test_replay.py` | Resumes a call at every position, in each format. None may end early. |
+| `tests/simulator/test_grammars.py` | Over 40 of 60 schemas of labels must finish. |
+
+The old floors of 18 and 40 finished answers cannot return for schemas with free values. The toy finishes 9 to 15 of those 60, and each other one fails because it wrote an invalid value. A bias towards the end of
+the text lowered that to 5 to 12, since the model must close a string itself. The floors for those are now what the toy does, in place of "at least one".

@@ -6,6 +6,7 @@ The weights come from a hash, so they are the same on every machine and under ev
 import hashlib
 import json
 import math
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -75,7 +76,7 @@ def write_random_checkpoint(
     vocabulary: int = 64,
     context: int = 2048,
     kinds: LayerKinds = "attention",
-    characters: str = CHARACTERS,
+    characters: Sequence[str] = CHARACTERS,
     **others: int,
 ) -> Path:
     """Write a Hugging Face folder, and return it. Token 0 ends the text; each other is one character.
@@ -137,7 +138,7 @@ def _tensor(seed: int, name: str, shape: tuple[int, ...]) -> NDArray[np.float32]
     return np.asarray(scaled - 5 * name.endswith("A_log"), np.float32)  # So a state lasts for tens of rows.
 
 
-def _tokenizer(vocabulary: int, characters: str) -> Tokenizer:
+def _tokenizer(vocabulary: int, characters: Sequence[str]) -> Tokenizer:
     pieces = [END_OF_TEXT, *characters, *map(chr, range(0x100, 0x100 + vocabulary))][:vocabulary]
     tokenizer = Tokenizer(models.BPE({piece: token for token, piece in enumerate(pieces)}, []))
     tokenizer.decoder = decoders.Fuse()

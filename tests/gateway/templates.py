@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 from relay.model.checkpoint import TOY
+from relay.model.token_bytes import piece_of
 
 _TURNS = """\
 {%- if tools %}# tools: {{ tools | tojson }}
@@ -59,13 +60,19 @@ CARELESS = {
 }
 
 
+END_OF_CALL = 4092  # In `write_coder`, one token closes a value and its call. No text is encoded to it.
+
+
 def write_coder(folder: Path) -> Path:
-    """The toy, with its last three tokens renamed to Qwen's marks for fill-in."""
+    """The toy, with its last tokens renamed to that one, and to Qwen's marks for fill-in."""
     shutil.copytree(TOY, folder)
     marks = {"<|fim_prefix|>": 4093, "<|fim_suffix|>": 4094, "<|fim_middle|>": 4095}
     spec = json.loads((folder / "tokenizer.json").read_text())
-    spec["model"]["vocab"] = {text: at for text, at in spec["model"]["vocab"].items() if at < 4093} | marks
-    spec["model"]["merges"] = spec["model"]["merges"][:-3]
+    kept = {text: at for text, at in spec["model"]["vocab"].items() if at < END_OF_CALL}
+    spec["model"]["vocab"] = (
+        kept | {piece_of(b"\n</parameter>\n</function>\n</tool_call>"): END_OF_CALL} | marks
+    )
+    spec["model"]["merges"] = spec["model"]["merges"][:-4]
     spec["added_tokens"] += [spec["added_tokens"][0] | {"id": at, "content": m} for m, at in marks.items()]
     (folder / "tokenizer.json").write_text(json.dumps(spec))
     return folder

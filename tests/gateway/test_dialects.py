@@ -21,7 +21,7 @@ from relay.grammar.spec import Grammar
 from relay.testbed.cluster.local import local_cluster
 from relay.testbed.cluster.options import Options
 from tests.gateway.readings import PROMPT, TIMEOUT_S, TOKENIZER, connect, metric, reference, request
-from tests.gateway.templates import QWEN_CODER, write_coder
+from tests.gateway.templates import END_OF_CALL, QWEN_CODER, write_coder
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("gateway-dialects")]
 
@@ -46,7 +46,15 @@ SCRIPT = "\n<think>Hm.</think>\n\nTwo edits.\n" + "\n".join(
 )
 UNTHINKING = {"seed": 7, "chat_template_kwargs": {"enable_thinking": False}}
 STEERED = UNTHINKING | {"steer": True}
-SLOWLY = {**STEERED, "speculation": "off"}  # A trip a token, so that a fault lands inside the call.
+SLOWLY = {"speculation": "off"}  # A trip a token, so that a fault lands inside the call.
+# A penalty halves the score of a token that has come. So with no `steer` the toy writes nearly all these
+# words once, in an order of its own, then closes its call, and then ends its turn, whose token is in the prompt.
+WORDS = [token for token in range(3000, END_OF_CALL) if TOKENIZER.decode([token]).isalpha()][:150]
+LURED = UNTHINKING | {
+    "logit_bias": {**dict.fromkeys(WORDS, 85), END_OF_CALL: 70, 0: 100},
+    "repetition_penalty": 2,
+}
+ANY_TEXT = {"type": "object", "properties": {"text": {"type": "string"}}, "required": ["text"]}
 
 
 def scripted(script: str = SCRIPT) -> dict:
@@ -246,30 +254,41 @@ def test_a_schema_gives_the_references_object_in_every_dialect(gpt, claude):
     assert pets == [Pet.model_validate_json(TOKENIZER.decode(tokens))] * 3
 
 
-def chat_call(gpt, _claude, extra):
+def chat_call(gpt, _claude, schema, extra):
     ask = {"model": "alias", "stream": True, "extra_body": extra, **ONE_CALL}
-    chunks = gpt.chat.completions.create(messages=HELLO, tools=CHAT_TOOLS, **ask)
+    tools = [{"type": "function", "function": {"name": "write", "parameters": schema}}]
+    chunks = gpt.chat.completions.create(messages=HELLO, tools=tools, **ask)
     calls = (chunk.choices[0].delta.tool_calls for chunk in chunks)
     return (each[0].function.arguments if each else "" for each in calls)
 
 
-def responses_call(gpt, _claude, extra):
+def responses_call(gpt, _claude, schema, extra):
     ask = {"model": "alias", "stream": True, "extra_body": extra, **ONE_CALL}
-    events = gpt.responses.create(input="hi", tools=RESPONSES_TOOLS, **ask)
+    events = gpt.responses.create(input="hi", tools=[RESPONSES_TOOLS[0] | {"parameters": schema}], **ask)
     return (event.delta for event in events if event.type == "response.function_call_arguments.delta")
 
 
-def messages_call(_gpt, claude, extra):
+def messages_call(_gpt, claude, schema, extra):
     ask = {"model": "alias", "stream": True, "extra_body": extra, "max_tokens": 900}
-    named = {"type": "tool", "name": "write"}
-    events = claude.messages.create(messages=HELLO, tools=ANTHROPIC_TOOLS, tool_choice=named, **ask)
+    named, tools = {"type": "tool", "name": "write"}, [{"name": "write", "input_schema": schema}]
+    events = claude.messages.create(messages=HELLO, tools=tools, tool_choice=named, **ask)
     return (event.delta.partial_json for event in events if event.type == "content_block_delta")
 
 
+@pytest.fixture(params=[True, False], ids=["steered", "not steered"])
+def steers(request) -> bool:
+    return request.param
+
+
 @pytest.fixture
-def forced(gpt, claude):
+def forced(gpt, claude, steers):
     """For each dialect, a way to stream the pieces of one forced call's arguments."""
-    return [partial(call, gpt, claude) for call in (chat_call, responses_call, messages_call)]
+    schema, fields = (PARAMETERS, STEERED) if steers else (ANY_TEXT, LURED)
+
+    def stream(call, more: dict) -> Iterator[str]:
+        return call(gpt, claude, schema, fields | more)
+
+    return [partial(stream, call) for call in (chat_call, responses_call, messages_call)]
 
 
 def begun(forced) -> tuple[list[Iterator[str]], list[list[str]]]:
@@ -278,20 +297,21 @@ def begun(forced) -> tuple[list[Iterator[str]], list[list[str]]]:
     return [chat, response, message], [[next(filter(None, chat)), *islice(chat, 8)], [], []]
 
 
-def test_a_stage_killed_inside_a_call_changes_no_argument(coder, forced, http):
-    unbroken = ["".join(call(STEERED)) for call in forced]
+def test_a_stage_killed_inside_a_call_changes_no_argument(coder, forced, http, steers):
+    unbroken = ["".join(call({})) for call in forced]
     last_stage, recoveries = coder.stage(1), metric(http, "relay:recoveries_total")
     streams, received = begun(forced)
 
     coder.kill(last_stage)
 
     assert ["".join([*start, *pieces]) for start, pieces in zip(received, streams, strict=True)] == unbroken
-    assert all(300 <= len(json.loads(arguments)["text"]) <= 320 for arguments in unbroken)
+    lengths = range(300, 321) if steers else range(650, len(TOKENIZER.decode(WORDS)) + 1)
+    assert all(len(json.loads(arguments)["text"]) in lengths for arguments in unbroken)
     assert metric(http, "relay:recoveries_total") >= recoveries + 3, "a call had ended before the fault"
 
 
 def test_each_dialect_ends_a_broken_stream_with_its_own_error_and_resumes_inside_the_call(coder, forced):
-    unbroken = ["".join(call(STEERED)) for call in forced]
+    unbroken = ["".join(call({})) for call in forced]
     workers = [node.name for node in coder.nodes() if node.kind == "worker"]
     (streams, received), errors = begun(forced), []
     with ExitStack() as outage:
@@ -304,7 +324,7 @@ def test_each_dialect_ends_a_broken_stream_with_its_own_error_and_resumes_inside
             errors.append(broken.value.body.get("error", broken.value.body))
     coder.wait_until(coder.is_whole)
 
-    resumes = [STEERED | {"resume": error["committed"]} for error in errors]
+    resumes = [{"resume": error["committed"]} for error in errors]
     chat, *others = ("".join(call(resume)) for call, resume in zip(forced, resumes, strict=True))
     assert [error["code"] for error in errors] == ["stalled"] * 3
     assert all("=write" in TOKENIZER.decode(error["committed"]["token_ids"]) for error in errors)

@@ -67,10 +67,27 @@ def outputs(sim: Simulation, jobs: list[Job]) -> list[list[int]]:
     return [stream.tokens for stream in streams]
 
 
+def draw_labels(seed: int) -> dict:
+    """With a choice of labels for each string and number. Without `steer`, the toy spoils most of those."""
+
+    def labelled(schema: dict) -> dict:
+        return {"enum": ["yes", "no"]} if schema.get("type") in ("string", "integer", "number") else schema
+
+    return json.loads(json.dumps(draw_schema(seed)), object_hook=labelled)
+
+
 @pytest.mark.long
 @pytest.mark.parametrize("first", range(0, SCHEMAS, SCHEMAS_A_TEST))
-@pytest.mark.parametrize(("draw", "least_finished"), [(draw_lenient_schema, 40), (draw_schema, 18)])
-@pytest.mark.parametrize("steer", [True, False])
+@pytest.mark.parametrize(
+    ("steer", "draw", "least_finished"),
+    [
+        (True, draw_lenient_schema, 40),
+        (True, draw_schema, 18),
+        (False, draw_labels, 40),
+        (False, draw_lenient_schema, 9),
+        (False, draw_schema, 8),
+    ],
+)
 def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(steer, first, draw, least_finished):
     """Or else the unsplit model's dead end, after just the same tokens."""
     schemas = {seed: draw(seed) for seed in range(first, first + SCHEMAS_A_TEST)}
@@ -87,10 +104,8 @@ def test_schemas_give_valid_output_that_is_the_same_on_off_and_unsplit(steer, fi
 
     texts = zip(schemas.values(), map(finished_text, expected), strict=True)
     finished = [(schema, text) for schema, text in texts if text]
-    assert finished
-    if steer:
-        assert len(finished) > 0.8 * failures.count([]) > 0.3 * SCHEMAS_A_TEST
-        assert len(finished) > least_finished
+    assert len(finished) > max(least_finished, 0.8 * failures.count([]))
+    assert not steer or 0.8 * failures.count([]) > 0.3 * SCHEMAS_A_TEST
     for schema, text in finished:
         jsonschema_rs.validate(schema, json.loads(text), validate_formats=True)
     for schema, job, tokens in zip(schemas.values(), jobs, expected, strict=True):

@@ -1,6 +1,7 @@
 """Every state that decides a token is a function of the request and its tokens, however they are replayed."""
 
 import json
+from itertools import takewhile
 from random import Random
 
 import pytest
@@ -62,7 +63,7 @@ CALLS = {
     for form in CallFormat
     for kind in ("forced", "optional")
 }
-# Without `steer`, the toy fails most of these at their first value.
+# Without `steer`, the toy fails most of these at their first value. They test where a stream fails.
 UNSTEERED = {
     f"{form} unsteered": Grammar(forms.encode(forms.Form(calls=forms.Calls("forced", TOOLS), format=form)))
     for form in CallFormat
@@ -86,22 +87,50 @@ def test_no_sampling_option_is_left_out_of_these_tests():
 @pytest.mark.long
 @pytest.mark.parametrize("grammar", REPLAYED.values(), ids=REPLAYED)
 def test_a_stream_resumed_at_any_position_goes_on_with_the_same_tokens(grammar):
-    sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
     options = [*OPTIONS.values(), *([] if grammar else [NEVER_BESIDE_A_GRAMMAR])]
-    samplings = (Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(options))
-    jobs = (Job("a", PROMPT, TOKENS, each) for each in samplings)
-    unbroken = {job: unsplit_to_dead_end(TOY, job) for job in jobs}
+    unbroken = outputs_of([Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(options)])
     cut_short = [len(tokens) for tokens in unbroken.values() if len(tokens) < TOKENS]
     if grammar not in UNSTEERED.values():
         assert len(cut_short) <= 2 and all(length > TOKENS / 2 for length in cut_short)
+
+    assert_the_same_from_any_position(unbroken)
+
+
+@pytest.mark.long
+@pytest.mark.parametrize("form", CallFormat)
+def test_and_so_does_a_call_that_is_not_steered_inside_a_value_of_the_models_own(form):
+    """The toy is lured to write digits, and so a number. None of these may end early."""
+    schema = {"type": "object", "properties": {"n": {"type": "integer"}}, "required": ["n"]}
+    calls = forms.Calls("forced", (Tool("f", forms.schema_text(schema), True, parameter_types(schema)),))
+    grammar = Grammar(forms.encode(forms.Form(calls=calls, format=form)))
+    digits = {TOKENIZER.token_to_id(each): 150.0 for each in "123456789"}
+    options = [
+        each | {"logit_bias": (*each.get("logit_bias", ()), *digits.items())} for each in OPTIONS.values()
+    ]
+    samplings = [Sampling(seed, grammar=grammar, **each) for seed, each in enumerate(options)]
+    jobs = [Job("a", PROMPT, 200, each) for each in samplings]
+    head = max(len([*takewhile(lambda t: t not in digits, unsplit_to_dead_end(TOY, job))]) for job in jobs)
+    unbroken = outputs_of(samplings, head + 20)
+    assert all(len(tokens) == head + 20 and digits.keys() >= {*tokens[-10:]} for tokens in unbroken.values())
+
+    assert_the_same_from_any_position(unbroken)
+
+
+def outputs_of(samplings: list[Sampling], max_tokens: int = TOKENS) -> dict[Job, list[int]]:
+    jobs = (Job("a", PROMPT, max_tokens, each) for each in samplings)
+    return {job: unsplit_to_dead_end(TOY, job) for job in jobs}
+
+
+def assert_the_same_from_any_position(unbroken: dict[Job, list[int]]) -> None:
+    sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
     for job, tokens in unbroken.items():
-        for cut in range(min(len(tokens) + 1, TOKENS)):
+        for cut in range(min(len(tokens) + 1, job.max_tokens)):
             sim.submit_job(job).tokens += tokens[:cut]
 
     sim.finish()
 
     assert [stream.tokens for stream in sim.streams] == [unbroken[stream.job] for stream in sim.streams]
-    assert all(stream.is_invalid == (len(stream.tokens) < TOKENS) for stream in sim.streams)
+    assert all(stream.is_invalid == (len(stream.tokens) < stream.job.max_tokens) for stream in sim.streams)
 
 
 @pytest.mark.long

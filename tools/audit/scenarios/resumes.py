@@ -8,10 +8,11 @@ import shutil
 import signal
 import time
 
+from tokenizers import Tokenizer
+
 from clusters import Unequal, Up, coordinator_of, eventually
 from replies import CHAT, WITH_IDS, readings
 from run import PATIENCE_S, TOY, Run, attempt, may_need_fingerprint, resumption
-from tokenizers import Tokenizer
 from workload import excerpt, plain, rich
 
 ANSWERS = 24
