@@ -60,7 +60,7 @@ Biases and penalties now lure a small model into a value of its own, and then to
 | `tests/gateway/test_dialects.py` | Kills a real stage inside a call, and resumes inside one, in three dialects. |
 | `tests/simulator/test_unsteered_calls.py` | Resumes calls and crashes machines inside their values, with attention, hybrid and windowed models. Half of the calls must fail at the same token. |
 | `tests/simulator/test_steered.py` | Guides answers of those three kinds of model too. |
-| `tests/simulator/test_replay.py` | Resumes a call at every position, in each format. None may end early. |
+| `tests/simulator/test_replay.py` | Resumes a call at each of the first places in its value, in each format. None may end early. |
 | `tests/simulator/test_grammars.py` | Over 40 of 60 schemas of labels must finish. |
 
 The old floors of 18 and 40 finished answers cannot return for schemas with free values. The toy finishes 9 to 15 of those 60, and each other one fails because it wrote an invalid value. A bias towards the end of

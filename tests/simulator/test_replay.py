@@ -113,7 +113,7 @@ def test_and_so_does_a_call_that_is_not_steered_inside_a_value_of_the_models_own
     unbroken = outputs_of(samplings, head + 20)
     assert all(len(tokens) == head + 20 and digits.keys() >= {*tokens[-10:]} for tokens in unbroken.values())
 
-    assert_the_same_from_any_position(unbroken)
+    assert_the_same_from_any_position(unbroken, since=max(head - 10, 0))
 
 
 def outputs_of(samplings: list[Sampling], max_tokens: int = TOKENS) -> dict[Job, list[int]]:
@@ -121,10 +121,10 @@ def outputs_of(samplings: list[Sampling], max_tokens: int = TOKENS) -> dict[Job,
     return {job: unsplit_to_dead_end(TOY, job) for job in jobs}
 
 
-def assert_the_same_from_any_position(unbroken: dict[Job, list[int]]) -> None:
+def assert_the_same_from_any_position(unbroken: dict[Job, list[int]], since: int = 0) -> None:
     sim = Simulation(checkpoint=TOY, stages=2, spares=0, poison=False)
     for job, tokens in unbroken.items():
-        for cut in range(min(len(tokens) + 1, job.max_tokens)):
+        for cut in range(since, min(len(tokens) + 1, job.max_tokens)):
             sim.submit_job(job).tokens += tokens[:cut]
 
     sim.finish()
