@@ -201,6 +201,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Workers do not talk to etcd](guarding-etcd.md). etcd's own roles could not confine a worker, so a proxy checks each
   call.
 - [An accept queue serves the living](accept-queue.md). A port empties the kernel's queue, and serves the newest first.
+- [What has been sent](what-has-been-sent.md). A reply has left once the kernel has it; bills, timers, closing and an exit all go by that one count.
 - [What a gateway pays, and when it says no](front-costs.md). Bare text has a template, open streams share one row of usage, and a late front admits requests only as others end.
 - [One command a machine](joining.md). A machine joins with a signed token, and fetches only its own layers.
 - [Users' files, and the Hub](users-files.md). A model's files are read as `transformers` reads them, and the Hub is asked
@@ -213,8 +214,10 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [The link is the lease](link-is-the-lease.md). Workers register with their cell's coordinators, so no gateway works for another cell's workers.
 - [Forming fed its own overload](forming-under-load.md). Changes that can wait do, a busy link is seldom probed, and 168 rings form in about a minute.
 - [50,000 streams on 28 gateways](fifty-thousand-streams.md). A coordinator takes a few starts in each pass, so that lateness does not spread. The gateways are full at 46,000.
+- [Moving streams between coordinators](moving-streams.md). They move as fast as they are taken, and running ones go before every new request.
 - [Accounts have a process of their own](accounts-process.md). The agent passes pages and totals on as bytes. Also: why leases lapsed in `churn`, and why agents grew.
 - [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster.
+- [Statements of usage](usage-statements.md). Only a machine's own word accounts for it, and all else is a named gap.
 - [An operator's machines and habits](operators.md). Parity needs no library, ARM gets the same bits, and a lone machine
   opens no port.
 - [The planner](planning.md). It is a function of what it has observed, so any gateway can take over. One neighbour's

@@ -70,10 +70,13 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L1460](l1460-long-hung-front-was-removed.md) | A front that had hung for ten seconds was removed without `--force` | mended | yes |
 | [L1500](l1500-one-force-removed-three-holders.md) | After one removal by force, the last copies of some usage were removed with no warning | mended |  |
 | [L1760](l1760-restarted-coordinator-forgot-a-hung-front.md) | A coordinator that restarted forgot a hung front | mended |  |
+| [L3000](l3000-cut-off-gateway-was-removed.md) | `relay remove` of a gateway that was cut off lost its usage in silence | mended |  |
+| [L3001](l3001-history-was-lost-before-it-was-copied.md) | Usage that was on no gateway that was left went unnamed | mended |  |
 | [L3002](l3002-restored-folder-was-not-synced.md) | A power cut soon after a restore emptied the state folder | mended |  |
 | [L3003](l3003-usage-was-confirmed-before-its-sync.md) | Usage was confirmed before it was synced | mended |  |
 | [L3004](l3004-old-accounts-on-a-full-disk.md) | Old accounts on a full disk started unconverted, and nothing was saved | mended |  |
 | [L3005](l3005-a-third-of-the-records.md) | A gateway kept a third of the records that it promised | mended |  |
+| [L3211](l3211-damage-on-a-full-disk-left-the-spare.md) | Accounts that were damaged on a full disk were not restored from their spare copy | mended |  |
 | [W1](w1-faulty-tool-calls.md) | A faulty or cut tool call arrived as a valid call with other arguments | mended | yes |
 | [W2](w2-failover-cuts-answer.md) | A failover to a smaller spare cut my answer short, and called it finished | mended | yes |
 | [W3](w3-late-failure.md) | A request that was not streamed, and failed late, was a success to OpenAI's SDK | mended | yes |
@@ -241,11 +244,19 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
 | [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended |  |
+| [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended |  |
+| [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended |  |
+| [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended |  |
+| [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended |  |
 | [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
+| [W3220](w3220-an-echo-met-no-limit.md) | `echo` with `max_tokens: 0` was billed, but met no limit | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
+| [W3012](w3012-yarn-reached-layers-that-lack-it.md) | With YaRN, SmolLM3 and Gemma 3 were other models | mended |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
+| [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended |  |
 | [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended |  |
+| [W3210](w3210-migrated-total-depended-on-order.md) | A total of 0.6's usage depended on the order in which its copies met | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
 | [H3](h3-forgetful-etcd.md) | An old or slow etcd stopped a sound ring, and a gateway that was cut off founded a second etcd | mended | yes |
@@ -349,7 +360,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | mended |  |
 | [H369](h369-three-small-breaches.md) | A failed reply lacked its log-probabilities, two tracebacks, and too many bytes of headers | mended |  |
 | [H376](h376-drain-beside-a-stopping-gateway.md) | `relay drain` took the last gateway that served, if the other had had SIGTERM | mended |  |
-| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that is still being read when its front must exit has no ending | **open** |  |
+| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that was still being read when its front had to exit had no ending | mended |  |
 | [H414](h414-each-cell-convicts-alone.md) | One harmful job kills stages in several cells | **open** |  |
 | [H423](h423-slow-grammars-undid-each-other.md) | Two streams with slow grammars undid each other's work for ever | mended |  |
 | [H430](h430-overflow-blamed-on-the-worker.md) | A prompt on which the model overflowed ended its worker, four times | mended |  |
@@ -459,9 +470,14 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1743](h1743-first-fetch-found-no-gateway.md) | A worker could crash as it first fetched its layers | mended |  |
 | [H1761](h1761-resumes-kept-out-quiet-callers.md) | At a full front, one key's resumes kept out quiet callers, and a long resume was refused | mended |  |
 | [H1780](h1780-a-shrink-cut-a-long-stream.md) | A ring that shrank ended a long stream, though its machine was back in 15 s | mended |  |
+| [H3047](h3047-haproxy-fed-a-paused-front.md) | `deploy/haproxy.cfg` gave a paused front requests for a minute | mended |  |
 | [H2102](h2102-long-gossip-never-arrived.md) | A gateway with a thin link and many keys could never catch up | mended |  |
 | [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
 | [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |
+| [H3020](h3020-a-lost-coordinator-freezes-the-rest.md) | One coordinator's crash or short pause froze every stream at every gateway | mended |  |
+| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue | mended |  |
+| [H3022](h3022-a-full-share-fails-running-streams.md) | A lost gateway failed the running streams of a tenant that had a full share at the next | mended |  |
+| [H3250](h3250-workers-that-share-a-core-stay-down.md) | Twelve workers that share one busy core can keep every ring down, with no fault | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -648,3 +664,10 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S3041](s3041-a-removed-machine-stopped-repairs.md) | A removed machine could stop all repairs | mended |  |
 | [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended |  |
 | [H3200](h3200-ctrl-c-left-a-lock-held.md) | Ctrl-C could hang `relay up`, or go unheeded | mended |  |
+| [W3201](w3201-a-short-ring-cut-prompts-and-refused-for-good.md) | While a machine was away, prompts were cut shorter, and good requests got a final 400 | mended |  |
+| [S3202](s3202-revoking-a-tenant-missed-the-file.md) | Revoking a tenant's keys missed those that only the keys file had | mended |  |
+| [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended |  |
+| [H3204](h3204-a-full-disk-froze-the-cells.md) | One gateway's full disk kept every cell from getting another gateway | mended |  |
+| [H3205](h3205-the-sound-cell-was-emptied.md) | Removing the first cell's dead machines stopped the sound cell | mended |  |
+| [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended |  |
+| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |

@@ -9,6 +9,7 @@ from collections.abc import AsyncIterator, Coroutine, Hashable, Iterable, Iterat
 from contextlib import AbstractContextManager, ExitStack, asynccontextmanager, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 from typing import Any, Protocol
 
 import structlog
@@ -40,6 +41,7 @@ from relay.gateway.protocol.messages import (
     Report,
     Standing,
     Start,
+    Taken,
     ToCoordinator,
     Told,
     Update,
@@ -56,6 +58,7 @@ MAX_TICKETS = 2**17  # Open on one link. A front has fewer sockets, and rings ta
 MAX_UPLOADING_BYTES = 2 * MAX_ADMIN_BYTES  # On one link.
 MAX_PLAIN_BODY_BYTES = 64  # Outside /admin, the only body is a number.
 MAX_PLAIN_PATH_CHARS = 64
+ENDS_A_PASS = 64  # Of a lost front's streams. Thousands in one would hold up tokens and heartbeats.
 WAITS_TOLD = 16  # How often in `--max-queue-s` a front hears how long each of its streams has been queued.
 PACE_EVERY_S = 0.1  # For a stream whose tokens are being held back.
 # With so many streams, tokens between a stream's first and its last are gathered for that long. A frame and a
@@ -147,8 +150,6 @@ class Fronts:
         self._granted: dict[Hashable, tuple[_Link, int]] = {}  # Each open stream's link and ticket.
         self._waits_told_s = 0.0
         self._gathering: asyncio.TimerHandle | None = None
-        self.hung: set[str] = set()  # Those that fell silent with requests open, and have not been back.
-        self.seen: set[str] = set()  # All that have had a link.
 
     @property
     def present(self) -> dict[str, Hello]:
@@ -190,16 +191,11 @@ class Fronts:
             hellos = [link.hello for link in self._links.values() if not link.differs]
             self._rings.fronts_naming = {hello.is_named for hello in hellos}
             self._rings.is_used_by_fronts = not all(hello.is_drained for hello in hellos)
-            self.seen -= (removed := self._host.removed())
-            self.hung &= self.seen
+            removed = self._host.removed()
             standing, now_s = self._authorizer.standing(), self._host.now_s()
             standing = replace(standing, is_late=standing.is_late or self._starts.is_late)
             for connection, link in list(self._links.items()):
-                if link.silence.tick(now_s) > self._timing.forget_s:
-                    if link.open:
-                        self.hung.add(link.name)
-                    connection.abort()
-                elif link.name in removed:
+                if link.silence.tick(now_s) > self._timing.forget_s or link.name in removed:
                     connection.abort()
                 else:
                     hears_us, news = link.silence.seconds < self._timing.lag_s, link.news_of(removed)
@@ -228,8 +224,6 @@ class Fronts:
         differs = bool(
             SPOKEN.differences(hello.protocols) or differences(hello.fingerprint, [standing.fingerprint])
         )
-        self.seen.add(name)
-        self.hung.discard(name)
         self._links[connection] = _Link(name, hello, channel, HeartbeatTimer(self._host.now_s()), differs)
 
     def on_frame(self, connection: Connection, frame: bytes) -> None:
@@ -241,8 +235,13 @@ class Fronts:
 
     def on_close(self, connection: Connection) -> None:
         if link := self._links.pop(connection, None):
-            for ticket in list(link.open):
-                link.end(ticket)
+            self._end_streams(link)
+
+    def _end_streams(self, link: _Link) -> None:
+        for ticket in list(islice(link.open, ENDS_A_PASS)):
+            link.end(ticket)
+        if link.open:
+            self._loop.call_soon(self._end_streams, link)
 
     def _on_message(self, link: _Link, message: ToCoordinator) -> None:
         if isinstance(message, Hello):
@@ -283,6 +282,8 @@ class Fronts:
             self._spawn(link, request.ticket, self._answer(link, replace(whole, keys=()), tenant))
 
     def _take_start(self, link: _Link, start: Start) -> None:
+        if start.was_queued:
+            link.channel.send(Taken(start.ticket))
         with self._refusing(link, start.ticket):
             self._admit(link, start)
 
@@ -309,7 +310,8 @@ class Fronts:
 
     async def _start(self, link: _Link, start: Start, grant: Grant) -> None:
         await (admitted := link.admitted[start.ticket]).check_limits()
-        await self._authorizer.check_grammar(start.job)
+        if not start.is_carried:  # A front gets a grant only once that has passed.
+            await self._authorizer.check_grammar(start.job)
         terms = Terms(
             start.silent_s,
             start.room_slots,
@@ -318,6 +320,7 @@ class Fronts:
             start.is_carried,
             start.label.serial,
             start.stalled_s,
+            start.was_running and start.is_carried,
         )
         on_queued = partial(link.queued.__setitem__, start.ticket)
         reader = await self._rings.start(start.job, start.committed, terms, on_queued)

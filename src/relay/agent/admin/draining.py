@@ -3,29 +3,26 @@
 import asyncio
 import time
 from collections.abc import Container, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
 from relay.agent.admin.commands import Commands
 from relay.agent.etcd.connection import EtcdConnection, pool_prefix, with_edition
 from relay.agent.etcd.in_use import EtcdInUse
-from relay.agent.etcd.rules import ELECTION_S
+from relay.agent.etcd.lock import Turn
 from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.cluster.plan import Member, View
 from relay.cluster.roster import FRONT_SUFFIX, GATEWAY_SUFFIX, machine_of
 from relay.control import keys
 from relay.control.etcd.bodies import EtcdError, Json, Snapshot, put
-from relay.control.membership import LEASE_S
 from relay.control.planner.resizing import can_do_without
 from relay.control.planner.settings import Settings
 from relay.gateway.errors import ApiError
-from relay.transport.tls import Credentials
 
 LIMIT_S = 600.0
 LOOK_EVERY_S = 0.25
-LAPSE_S = 2 * LEASE_S + ELECTION_S  # A new leader of etcd gives every lease its whole time again.
 REQUEST_LEASE_S = 30  # A node goes on draining once it has seen the request, so that need not last.
 
 
@@ -33,22 +30,16 @@ class Drains:
     """Every method raises ApiError."""
 
     def __init__(
-        self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse, own: Credentials, pools: PoolController
+        self, commands: Commands, gossiper: Gossiper, etcd: EtcdInUse, pools: PoolController
     ) -> None:
-        self._commands, self._gossiper, self._etcd, self._own = commands, gossiper, etcd, own
-        self._pools = pools
+        self._commands, self._gossiper, self._etcd, self._pools = commands, gossiper, etcd, pools
 
     async def begin(self, name: str) -> dict[str, Member]:
         """Asks the node to drain, if the cluster can do without it. Returns it, by its pools."""
         planning = {} if name.endswith(GATEWAY_SUFFIX) else await self._pools.planning()
         async with self._commands.exclusively() as turn:
             with _explained(name):
-                roster = self._gossiper.roster
-                views = {
-                    pool: foreseen(await turn.etcd.snapshot(pool), roster.removed)
-                    for pool in roster.catalog.live
-                }
-                its_views = {pool: view for pool, view in views.items() if name in view.members}
+                roster, its_views = self._gossiper.roster, await self._views_with(name, turn)
                 needs = {id: planning.get(pool.spec) for id, pool in roster.catalog.live.items()}
                 members = {
                     pool: drainable(view, name, needs.get(pool))
@@ -56,6 +47,20 @@ class Drains:
                 }
                 await turn.write(*await _requests(turn.etcd, members))
         return members
+
+    async def check_heir(self, machine: str, turn: Turn) -> None:
+        """Raises ApiError if that machine's gateway is the last to serve some pool."""
+        with _explained(name := machine + GATEWAY_SUFFIX):
+            for view in (await self._views_with(name, turn)).values():
+                if not (view.members[name].draining or _has_heir(view, view.members[name])):
+                    raise ApiError(409, "no_successor", "no other gateway serves; join one first")
+
+    async def _views_with(self, name: str, turn: Turn) -> dict[str, View]:
+        roster = self._gossiper.roster
+        views = {
+            pool: foreseen(await turn.etcd.snapshot(pool), roster.removed) for pool in roster.catalog.live
+        }
+        return {pool: view for pool, view in views.items() if name in view.members}
 
     async def finish(self, name: str, members: dict[str, Member]) -> None:
         """Returns once the node holds no stage and no stream."""
@@ -71,28 +76,6 @@ class Drains:
                     etcd, asked_s = self._etcd.opened.connection, now_s
                     await etcd.ask("kv/txn", success=await _requests(etcd, members))
                 await asyncio.sleep(LOOK_EVERY_S)
-
-    async def has_a_coordinator(self, machine: str) -> bool:
-        """One that runs. etcd may have no quorum, or may hear of a coordinator that we cannot reach."""
-        name, address = machine + GATEWAY_SUFFIX, self._gossiper.roster.gateways[machine].coordinator
-        found, is_member = await asyncio.gather(self._own.name_at(address), self._outlasts_its_lease(name))
-        return found == name or is_member
-
-    async def _outlasts_its_lease(self, name: str) -> bool:
-        """Whether that node runs. One that has just stopped takes seconds. False if etcd cannot say."""
-        deadline_s = time.monotonic() + LAPSE_S
-        with suppress(EtcdError):
-            while await self._is_member(name):
-                if time.monotonic() > deadline_s:
-                    return True
-                await asyncio.sleep(LOOK_EVERY_S)
-        return False
-
-    async def _is_member(self, name: str) -> bool:
-        for pool in self._gossiper.roster.catalog.live:
-            if name in (await self._etcd.opened.connection.view(pool)).members:
-                return True
-        return False
 
     async def _is_busy(self, pool: str, member: Member) -> bool:
         is_live = pool in self._gossiper.roster.catalog.live
@@ -127,15 +110,19 @@ def drainable(view: View, name: str, needs: Settings | None = None) -> Member:
         raise ApiError(404, "no_such_node", f"no running node is called {name}; `relay status` lists them")
     needed = {spec.worker for plan in view.plans.values() if not plan.may_part for spec in plan.stages}
     is_needed = member.role == "gateway" or member.peer in needed
-    others = (each for each in view.members.values() if each.role == member.role and each != member)
-    has_heir = any(
-        not (each.draining or each.front_is_stopping or view.generation_of(each.peer)) for each in others
-    )
-    if is_needed and not (has_heir or member.draining or (needs and can_do_without(member, view, needs))):
+    may_leave = member.draining or _has_heir(view, member)
+    if is_needed and not (may_leave or (needs and can_do_without(member, view, needs))):
         too_few = "no spare could take its stage, nor can its ring do without it"
         lack = "no other gateway serves" if member.role == "gateway" else too_few
         raise ApiError(409, "no_successor", f"{name} is not drained, since {lack}; join one first")
     return member
+
+
+def _has_heir(view: View, member: Member) -> bool:
+    others = (each for each in view.members.values() if each.role == member.role and each != member)
+    return any(
+        not (each.draining or each.front_is_stopping or view.generation_of(each.peer)) for each in others
+    )
 
 
 def is_drained(view: View, member: Member) -> bool:

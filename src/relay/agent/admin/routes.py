@@ -16,18 +16,18 @@ import msgspec
 from aiohttp import web
 
 from relay.accounts.limiter import Call, Limiter
-from relay.accounts.queries import RecordsQuery, UsageQuery
-from relay.agent.admin import removal
+from relay.accounts.queries import RecordsQuery, Totalling, UsageQuery
 from relay.agent.admin.commands import Commands
 from relay.agent.admin.config import Config
 from relay.agent.admin.draining import Drains
 from relay.agent.admin.models import Models
+from relay.agent.admin.removal import Removals
 from relay.agent.etcd.in_use import EtcdInUse
 from relay.agent.host.state_folder import StateFolder
 from relay.agent.pools.pool_controller import PoolController
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.accounts_child import AccountsChild
-from relay.agent.usage.front_removal import FrontStopper
+from relay.agent.usage.front_words import FrontWords
 from relay.cluster.keys import key_commands
 from relay.cluster.keys.key_commands import CreatedKey, CreateKey, ImportKeys, KeyInfo, RevokeKeys
 from relay.cluster.keys.keyring import Keyring, digest_of, id_of, new_key
@@ -35,6 +35,7 @@ from relay.cluster.keys.tenants import SetTenant
 from relay.cluster.roster import GATEWAY_SUFFIX, Roster, machine_of
 from relay.control.changes.commands import NameModel, ServeModel
 from relay.control.changes.config import SetConfig
+from relay.coordinator.keys.keys_file import KeysFile
 from relay.errors import UserError
 from relay.gateway.errors import ApiError
 from relay.gateway.interface import MAX_ADMIN_BYTES
@@ -65,14 +66,15 @@ class AdminApi:
         accounts: AccountsChild,
         limiter: Limiter,
         pause: Callable[[], bool],
-        front_stopper: FrontStopper,
+        fronts: FrontWords,
     ) -> None:
         self._accounts, self._limiter, self._ask_to_pause = accounts, limiter, pause
         self._commands = Commands(folder, gossiper, etcd)
-        self._drains = Drains(self._commands, gossiper, etcd, folder.gateway, pool_controller)
+        self._drains = Drains(self._commands, gossiper, etcd, pool_controller)
         self._models = Models(gossiper, pool_controller, self._commands)
         self._config = Config(gossiper, self._models, pool_controller.files, self._commands)
-        self._gossiper, self._own_file, self.front_stopper = gossiper, own_file, front_stopper
+        self._gossiper, self._own_file, self.fronts = gossiper, own_file, fronts
+        self._removals = Removals(self._commands, gossiper, accounts, fronts, self._drains)
         self._importing = asyncio.Lock()  # Or two imports could pass the limit together.
 
     def routes(self, check_caller: Callable[[web.Request], Holder]) -> list[web.RouteDef]:
@@ -109,7 +111,7 @@ class AdminApi:
                 for name in ("usage_logs", "subtotals", "hand-over", "records")
             ),
             web.post("/pause", _handler(self._pause, check_caller)),
-            web.post("/pause-front", _handler(self._pause_front, check_caller)),
+            web.post("/fronts", _handler(self._fronts, check_caller)),
             web.post("/limits", _handler(self._limits, check_caller)),
         ]
 
@@ -128,15 +130,14 @@ class AdminApi:
         body = await _body(request, _Node)
         await self._drains.finish(body.node, await self._drains.begin(body.node))
         if body.node.endswith(GATEWAY_SUFFIX):
+            await self.fronts.gaps_of([machine_of(body.node)])  # Its front's last reports are on their way.
             await self._accounts.call("hand-over-of", machine_of(body.node))
         return body
 
     async def _remove(self, caller_of: Callable[[web.Request], Holder], request: web.Request) -> object:
         """Not under `/admin`, since it takes a gateway's certificate, and no key."""
         body, caller = await _body(request, _Removal), machine_of(caller_of(request).name)
-        guard = None if body.force else removal.UsageGuard(self._accounts, self._drains, self.front_stopper)
-        await removal.remove(self._commands, self._gossiper, body.node, caller, guard)
-        return body
+        return await self._removals.remove(body.node, caller, force=body.force)
 
     async def _list_config(self, _: web.Request) -> object:
         await self._commands.sync()
@@ -177,12 +178,10 @@ class AdminApi:
         """A key that this gateway can name is revoked at once, however far behind the gateway is."""
         is_selection, lack, digests = body.tenant is not None or body.not_in is not None, None, None
         if not is_selection and self._gossiper.demands_keys:
-            digests = await asyncio.to_thread(_select_if_known, self._keys, body)
+            digests = await asyncio.to_thread(self._select_if_known, body)
         if digests is None:
             lack = await self._commands.try_to_read(surely=is_selection)
-            digests = await asyncio.to_thread(
-                _select_if_known if lack else key_commands.select, self._keys, body
-            )
+            digests = await asyncio.to_thread(self._select_if_known if lack else self._select, body)
         if digests is None or (lack and (body.dry_run or not digests)):
             raise ApiError(503, "not_confirmed", f"nothing has changed: {lack}")
         if not self._gossiper.demands_keys:
@@ -199,6 +198,17 @@ class AdminApi:
             raise ApiError(503, "not_confirmed", why)
         return await asyncio.to_thread(key_commands.describe, keys, digests)
 
+    def _select(self, body: RevokeKeys) -> set[str]:
+        return key_commands.select(
+            self._keys, body, KeysFile(self._own_file).tenants if self._own_file else {}
+        )
+
+    def _select_if_known(self, body: RevokeKeys) -> set[str] | None:
+        try:
+            return self._select(body)
+        except key_commands.NoSuchKeyError:
+            return None
+
     async def _list_tenants(self, _: web.Request) -> object:
         await self._commands.sync()
         return await asyncio.to_thread(key_commands.every_tenant, self._keys)
@@ -214,7 +224,7 @@ class AdminApi:
     async def _usage(self, name: str, request: web.Request) -> object:
         query = _query(request, UsageQuery)
         await self._commands.sync()
-        return await self._accounts.call(name, query)
+        return await self._accounts.call(name, Totalling(query, await self.fronts.every_gap()))
 
     async def _requests(self, request: web.Request) -> object:
         return await self._accounts.call("requests", _query(request, RecordsQuery))
@@ -226,8 +236,8 @@ class AdminApi:
     async def _pause(self, _: web.Request) -> object:
         return self._ask_to_pause()
 
-    async def _pause_front(self, request: web.Request) -> object:
-        return await self.front_stopper.ask((await _body(request, _Node)).node)
+    async def _fronts(self, request: web.Request) -> object:
+        return self.fronts.known(await _body(request, list[str]))
 
     async def _limits(self, request: web.Request) -> object:
         return self._limiter.hear(await _body(request, Call), time.monotonic())
@@ -274,13 +284,6 @@ def _query(request: web.Request, kind: type[Body]) -> Body:
         return msgspec.convert(dict(request.query), kind, strict=False)
     except msgspec.ValidationError as error:
         raise UserError(f"the query is malformed: {error}") from None
-
-
-def _select_if_known(keys: Keyring, body: RevokeKeys) -> set[str] | None:
-    try:
-        return key_commands.select(keys, body)
-    except key_commands.NoSuchKeyError:
-        return None
 
 
 def _now_ms() -> int:
