@@ -48,7 +48,7 @@ UNTHINKING = {"seed": 7, "chat_template_kwargs": {"enable_thinking": False}}
 STEERED = UNTHINKING | {"steer": True}
 SLOWLY = {"speculation": "off"}  # A trip a token, so that a fault lands inside the call.
 # A penalty halves the score of a token that has come. So with no `steer` the toy writes nearly all these
-# words once, in an order of its own, then closes its call, and then ends its turn, whose token is in the prompt.
+# words once, in an order of its own. Then it closes its call, and ends with a token that the prompt has.
 WORDS = [token for token in range(3000, END_OF_CALL) if TOKENIZER.decode([token]).isalpha()][:150]
 LURED = UNTHINKING | {
     "logit_bias": {**dict.fromkeys(WORDS, 85), END_OF_CALL: 70, 0: 100},
