@@ -193,6 +193,17 @@ def test_a_total_is_short_while_a_front_holds_counts_and_says_so_even_without_st
     machines.wait_until(lambda: is_total_whole(gateway) and billed(gateway) == 5)
 
 
+def test_a_gateway_that_is_lost_as_it_joins_leaves_no_doubt_of_earlier_days(machines):
+    (first,) = gateways_of(machines, 1)
+    second = machines.join("second", first.token("--gateway"), "--gateway", "--no-worker")
+    machines.wait_until(lambda: second.name in first.folder.roster.gateways)
+    power_off(machines, second)
+
+    assert first.operate("remove", second.name, "--force").returncode == 0
+    assert first.folder.roster.statements[second.name].since
+    machines.wait_until(lambda: first.operate("usage", "--strict", "--until=2020-01-31").returncode == 0)
+
+
 def test_new_gateways_know_of_the_usage_that_they_have_yet_to_be_given(machines):
     (first,) = gateways_of(machines, 1)
     assert tokens_from(first, 5) == 5

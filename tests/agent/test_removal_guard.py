@@ -150,6 +150,13 @@ async def test_a_stopped_front_takes_force_while_a_gateway_that_may_have_seen_it
 
 
 @story
+async def test_a_front_that_has_not_run_since_the_upgrade_is_removed_with_no_gap(cluster):
+    cluster.add(Roster(fronts={"front-1": ""}))
+
+    assert await cluster.relay_remove("front-1") == [] and await cluster.gaps_of() == set()
+
+
+@story
 async def test_a_gateway_whose_address_a_newcomer_took_leaves_a_gap_for_its_last_days(cluster):
     cluster.lose(OWNER)
     cluster.add(cluster.roster.announcement("oslo-2", OWNER, "", noon_on(15)))

@@ -51,8 +51,11 @@ def is_statement_due(name: str, roster: Roster, now_s: float, *, has_stopped: bo
 
 
 def has_stopped(name: str, roster: Roster) -> bool:
-    """Whether it has said so, and has not started since."""
-    last = roster.statements.get(name, Statement())
+    """Whether it has said so, and has not started since.
+
+    A front speaks before it serves, and keeps nothing on disk. So one that has never spoken holds nothing.
+    """
+    last = roster.statements.get(name, Statement(has_stopped=name in roster.fronts))
     return last.has_stopped and last.life == _life(name, roster)
 
 

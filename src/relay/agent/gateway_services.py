@@ -154,6 +154,8 @@ class GatewayServices:
         folder, listeners = self._folder, self._machine.listeners
         stack.enter_context(closing(self._control_servers))
         self._announce()
+        if self._machine.is_new:
+            self.statements.state_as_a_newcomer()
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=frozenset({EDITION})))
         await self._vetter.look_at_records()

@@ -27,6 +27,13 @@ class Statements:
         self._has_stopped = False
         self._on_disk = gossiper.roster.statements.get(gossiper.name, Statement())
 
+    def state_as_a_newcomer(self) -> None:
+        """Before any other gateway hears of it. Or its early loss would put every earlier day in doubt."""
+        first = gaps.statement_by(self._gossiper.name, self._gossiper.roster, time.time(), {})
+        self._on_disk = first.statements[self._gossiper.name]
+        with suppress(OSError):  # It holds, and is saved later.
+            self._gossiper.merge(first)
+
     async def run(self) -> None:
         """For ever."""
         gossiper, name = self._gossiper, self._gossiper.name
