@@ -16,7 +16,7 @@ def test_a_removal_that_is_forced_does_not_ask_for_the_lock() -> None:
     commands = Mock(spec=["confirm"], confirm=AsyncMock())
     gossiper = Mock(roster=Roster(machines={"ours": "", "theirs": ""}), answers=AsyncMock(return_value=True))
 
-    asyncio.run(Removals(commands, gossiper, Mock(), Mock()).remove("theirs", "ours", force=True))
+    asyncio.run(Removals(commands, gossiper, Mock(), Mock(), Mock()).remove("theirs", "ours", force=True))
 
     assert commands.confirm.await_args.args[0].removed == {"theirs"}
 
