@@ -19,6 +19,7 @@ from relay.agent.specs.cluster_spec import with_options
 from relay.agent.specs.new_spec import check_options, spec_for
 from relay.cluster.catalog import Catalog, Phase, Pool
 from relay.cluster.joining.replica import Replica
+from relay.cluster.refusals import refusal_of
 from relay.cluster.roster import Roster, next_stamp
 from relay.cluster.settings import choice_of
 from relay.control.changes.commands import DOWNTIME, NameModel, PoolInfo, ServeModel, State
@@ -58,7 +59,11 @@ class Models:
 
     def every_pool(self) -> list[PoolInfo]:
         served = self._catalog.current.keys() - self._catalog.unconfirmed
-        return [self._describe(id, is_settled=id in served) for id in self._catalog.live]
+        infos = [self._describe(id, is_settled=id in served) for id in self._catalog.live]
+        refusals = {id: refusal_of(self._catalog.pools[id], self._catalog) for id in served}
+        return [
+            replace(x, state="refused", detail=why) if (why := refusals.get(x.pool)) else x for x in infos
+        ]
 
     async def add(self, asked: ServeModel) -> PoolInfo:
         names = tuple(dict.fromkeys(listed(asked.name)))
