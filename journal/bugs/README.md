@@ -673,3 +673,4 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended |  |
 | [H3212](h3212-retired-front-spoiled-every-total.md) | A front that was retired at the upgrade made `--strict` fail for every earlier day | mended |  |
 | [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |
+| [H3208](h3208-a-totals-memory-grows.md) | A total's memory grows with the requests that keep a row | open |  |

@@ -1,0 +1,24 @@
+# Three independent tests at the start of 0.8
+
+Each tester had written none of the code, and had about 50 minutes on two or three busy cores of a Xeon Ice Lake. They ran `a2f0514f`, as separate processes.
+None saw a wrong token. Each find showed at least twice, and not without its trigger.
+
+| part | finds |
+|---|---|
+| The core, with cells and a hybrid model: 4,460 requests through 48 faults | [H3204](../bugs/h3204-a-full-disk-froze-the-cells.md), [H3205](../bugs/h3205-the-sound-cell-was-emptied.md); SIGTERM to a stage with no spare refuses new requests while any stream lasts; a front with no coordinator keeps no record of its refusals |
+| The clients: 476 random cases in five dialects, and 1,262 answers through nine faults | [W3201](../bugs/w3201-a-short-ring-cut-prompts-and-refused-for-good.md); SmolLM3 often gave no answer after a tool's result, which was new since 0.7 |
+| The operator's tools: upgrades from 0.5 and 0.7, restores, and 199,000 keys | A removal lost the usage of the gateway that stopped last, as in [L3000](../bugs/l3000-cut-off-gateway-was-removed.md); [S3202](../bugs/s3202-revoking-a-tenant-missed-the-file.md), [L3203](../bugs/l3203-the-last-release-could-open-the-folder.md), [H3206](../bugs/h3206-the-last-serving-gateway-was-removed.md), [W3207](../bugs/w3207-fewer-gateways-gave-a-short-total.md) |
+
+The record of the first kept P1, P2, P13, P19, P25, P26, P28, P30, P34, P80, P90, P93, P111, P113, P116, P176, P200, P217, P222, P244 and P467.
+Its cores were full, so six clients that timed out, gaps of 7 s and one gateway that stayed down were not traced.
+
+## Leads that nobody has followed to the end
+
+- A coordinator logged 13 tracebacks of uvloop while 22 workers joined: a write to a TLS link whose socket was closed. Neither a peer's reset nor a dial that is cancelled as its handshake ends gives that.
+- A bill was 560 of 157,780 tokens short after fronts were killed, which the manual allows.
+- Restoring only `accounts/` after Ctrl-C may give a short total in silence.
+- An upgrade by two clusters carries over no revocations.
+- `relay complete` prints a traceback if its output is full, or is Latin-1. A list of 65 prompts gets "Input should be a valid integer".
+- SmolLM3's template turns `src/thinking.py` in a system message into `srcing.py`, and switches thinking on.
+- A restart of `relay up` undoes `relay config set`, and the manual does not say so.
+- The audit's judge can compare a failed reply with the wrong one of two models ([the last audit](86e8e0c4.md#five-verdicts-that-were-overruled)).
