@@ -167,6 +167,21 @@ def test_a_value_between_tags_may_quote_its_own_end_and_another_call(gateway_wit
     assert reply_to(gateway, [thought + before, Quote(value), after], **fields) == ("", "", [{"p": value}])
 
 
+@pytest.mark.parametrize("form", [CallFormat.GLM, CallFormat.GLM_4_7])
+@pytest.mark.parametrize("choice", ["auto", "required"])
+def test_a_value_runs_on_into_the_next_parameter_only_at_that_tags_own_token(gateway_with, form, choice):
+    gateway, fields = gateway_with(TEMPLATES[form]), tools(False) | {"tool_choice": choice}
+    before, _, after = written(form, [("f", {"p": "@"})]).partition("@")
+    before, value = opening(gateway, fields).rstrip() + before, "grep '<arg_key>' src"
+
+    assert reply_to(gateway, [before, Quote(value), after], **fields) == ("", "", [{"p": value}])
+
+    gateway.tokens = tokens_of(gateway.model, before, value, after)
+    reply = gateway.http.post("/v1/chat/completions", json={"messages": HELLO, **fields}).json()
+
+    assert reply["error"]["code"] == "invalid_tool_call"
+
+
 def test_a_listed_value_may_spell_a_tag(gateway_with):
     before, _, after = written(TAGGED, [("f", {"p": "@"})]).partition("@")
     fields = tools(True, {"enum": ["</tool_call>"]})

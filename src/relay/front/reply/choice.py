@@ -267,7 +267,7 @@ class Choice:
             if delta.kind == "call" and (flaw := flaw_in_name(delta.text, self._syntax)):
                 return self._reject(delta.call, flaw, deltas[:at])
         for number in (delta.call for delta in deltas if delta.kind == "end"):
-            if flaw := flaw_in_form(call := parts.finished[number], self._syntax):
+            if flaw := flaw_in_form(call := parts.finished[number], self._syntax, self._tags.values()):
                 return self._reject(number, flaw, deltas)
             if call.name in self._syntax.schemas:
                 self._unchecked.append(number)

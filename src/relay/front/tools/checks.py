@@ -5,7 +5,7 @@ would get. Nothing is ever repaired, since a repaired call is one that the model
 """
 
 import json
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
 import msgspec
@@ -26,7 +26,8 @@ def flaw_in_name(name: str, syntax: Syntax) -> str | None:
     return _MAY_NOT_CALL if name in syntax.barred else None
 
 
-def flaw_in_form(call: Call, syntax: Syntax) -> str | None:
+def flaw_in_form(call: Call, syntax: Syntax, with_tokens: Collection[str] = ()) -> str | None:
+    """`with_tokens` are the tags that have a token. Only the reader can tell those from their quotes."""
     assert syntax.calls is not None
     if syntax.must_call and call.name not in syntax.tools:
         return _MAY_NOT_CALL
@@ -39,7 +40,9 @@ def flaw_in_form(call: Call, syntax: Syntax) -> str | None:
         MARKS[syntax.calls].parameter,
         (each for each in arguments.values() if isinstance(each, str)),
     )
-    if tags and any(text.count(tags[0]) > text.count(tags[2].strip()) for text in texts):
+    if not tags or tags[0] in with_tokens:
+        return None
+    if any(text.count(tags[0]) > text.count(tags[2].strip()) for text in texts):
         return "has a parameter that runs on into the next"
     return None
 

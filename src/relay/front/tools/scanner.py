@@ -6,6 +6,7 @@ chunks, and its result does not depend on that. At the end of the text it is sen
 A mark with a tag in it is found only where the tag's own token wrote it: see `relay.grammar.quotes`.
 """
 
+import re
 from collections.abc import Callable, Collection, Generator, Sequence
 from typing import TypeVar
 
@@ -26,12 +27,17 @@ class Scanner:
     def from_here(self) -> "Scanner":
         """Another, which is to be sent the rest of the same text."""
         other = Scanner(self._tags)
-        other.tag_starts, other._received = self.tag_starts, self._received - self.unread_chars
+        other.tag_starts, other._received = self.tag_starts, self.place
         return other
 
     @property
     def unread_chars(self) -> int:
         return len(self._put_back)
+
+    @property
+    def place(self) -> int:
+        """Of the next character, in the whole text."""
+        return self._received - self.unread_chars
 
     def next(self) -> Step[str]:
         if self._put_back:
@@ -45,8 +51,13 @@ class Scanner:
 
     def is_quote(self, mark: str) -> bool:
         """Whether the mark, which has just been taken, has a tag that other tokens than its own spelled."""
-        start = self._received - self.unread_chars - len(mark)
+        start = self.place - len(mark)
         return any(tag in mark and start + mark.index(tag) not in self.tag_starts for tag in self._tags)
+
+    def count(self, tag: str, text: str, start: int) -> int:
+        """How often the text, which begins at this place, has the tag. Quotes do not count."""
+        places = (start + found.start() for found in re.finditer(re.escape(tag), text))
+        return sum(tag not in self._tags or place in self.tag_starts for place in places)
 
     def put_back(self, text: str) -> None:
         """It must be what was taken last."""

@@ -5,7 +5,7 @@ from relay.front.tools.readers.named import NamedReader
 from relay.front.tools.scanner import Sink, Step
 from relay.grammar.calls.formats import lines_of
 from relay.grammar.calls.parameters import Parameter, has_enough, parameter_named
-from relay.grammar.calls.values import as_json, escaped
+from relay.grammar.calls.values import as_json, escaped, is_string
 
 
 class TagsReader(NamedReader):
@@ -51,19 +51,28 @@ class TagsReader(NamedReader):
         return name.strip()
 
     def _value(self, parameter: Parameter) -> Step[None]:
-        """A string is passed on as it comes, since it may be a whole file."""
+        """A string is passed on as it comes, since it may be a whole file.
+
+        One that opens more parameters than it closes has run on into the next. Where that tag has no token,
+        `flaw_in_form` finds this.
+        """
         assert self._marks.parameter
-        arguments = self._parts.arguments
-        if self._marks.parameter[1].endswith("\n"):
-            yield from self._scanner.accept("\n")
-        if parameter.types == {"string"}:
-            arguments('"')
-            yield from self._content(lambda text: arguments(escaped(text)))
-            arguments('"')
-        else:
-            written: list[str] = []
-            yield from self._content(written.append)
-            arguments(as_json("".join(written), parameter, self._marks))
+        scanner, arguments, written = self._scanner, self._parts.arguments, list[str]()
+        opening, before, closing, _ = self._marks.parameter
+        if before.endswith("\n"):
+            yield from scanner.accept("\n")
+        start, is_streamed = scanner.place, parameter.types == {"string"}
+
+        def take(text: str) -> None:
+            written.append(text)
+            arguments(escaped(text) * is_streamed)
+
+        arguments('"' * is_streamed)
+        yield from self._content(take)
+        value = "".join(written)
+        if scanner.has_token(opening) and is_string(value, parameter, self._marks):
+            require(scanner.count(opening, value, start) <= scanner.count(closing.strip(), value, start))
+        arguments('"' if is_streamed else as_json(value, parameter, self._marks))
 
     def _content(self, sink: Sink) -> Step[None]:
         """An XML file may hold the closing tag, so what follows that decides.
