@@ -99,3 +99,15 @@ Its makers advise against it, since a crash can leave its members disagreeing. I
 So nothing that matters rests on it alone. Keys, admissions and removals are in each gateway's roster, plans are remembered and written back, and an etcd that is
 old, empty or broken is founded afresh ([H3](bugs/h3-forgetful-etcd.md)). It listens only on loopback. A newer one on the path is used instead.
 We have not provoked that disagreement itself.
+
+## An adapter that no machine can see
+
+0.6 stored only the files that it read, so a folder with a LoRA adapter and the same folder without one left the same bytes in every state folder. If that folder has been moved, or its gateway removed,
+0.8 starts alike in both cases. It must serve the sound model, as losing one machine loses none, and so it serves the other's base. The Hub is a second witness for a model that came from there, but only while a gateway
+can reach it and may read the repository ([W3290](bugs/w3290-a-lost-gateway-left-an-adapters-base-in-service.md)). Refusing every old model that has no witness would end the wrong answer, and stop each of those sound ones.
+
+## A cached model with no listing, and no Hub
+
+A cache that was filled file by file looks the same whether it holds a whole model or lacks its template or its adapter. Offline, 0.6 stored both alike, whether it was given the id or the folder.
+So an upgrade with no Hub in reach must refuse both or serve both. It refuses, as it does such an id when it is new, and the files are at hand for the way out: `relay model replace` with their folder
+([H3291](bugs/h3291-a-silent-hub-kept-a-sound-model-refused.md)).

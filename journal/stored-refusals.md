@@ -13,4 +13,4 @@ Only the gateway that was given the files can see an adapter beside them ([W3013
 
 The note names the model's lineage and the part of its spec's id that stands for its tokens. So it holds through `relay config set`, and ends with a replacement. Giving the same files again takes it back.
 
-What is left: until that gateway starts 0.8, the others cannot know, and if it is gone for good they never do. Withholding every old model until it has spoken would take sound clusters down after the loss of one machine.
+A gateway that starts waits for every other, so it hears of a refusal before it serves. If that gateway is gone for good, the others ask the Hub ([W3290](bugs/w3290-a-lost-gateway-left-an-adapters-base-in-service.md)). Of a folder they [can never know](limits.md#an-adapter-that-no-machine-can-see). Withholding every old model until it has spoken would take sound clusters down after the loss of one machine.

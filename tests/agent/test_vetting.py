@@ -1,6 +1,7 @@
 """A model that an earlier release stored, and this one refuses, is served by no gateway."""
 
 import asyncio
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from unittest.mock import patch
@@ -10,6 +11,7 @@ from huggingface_hub import hf_hub_download, snapshot_download
 from msgspec.structs import replace
 from safetensors.numpy import load_file, save_file
 
+from relay.agent.pools import vetting
 from relay.agent.pools.vetting import Vetter
 from relay.cluster.duties import DutyTable
 from relay.errors import UserError
@@ -40,6 +42,10 @@ def refusal_after_a_start(site: Site) -> str:
     for box in site.boxes:
         box.power_on()
         vet(site, box)
+    return refusal_now(site)
+
+
+def refusal_now(site: Site) -> str:
     duties = DutyTable(site.last.roster).of(site.last.name, {}, is_synced=True)
     (pool,) = (each for each in duties.pools if each.names)
     return pool.refusal
@@ -134,6 +140,68 @@ def test_a_model_from_the_hub_is_held_to_its_repositorys_files(
 
     assert said in refusal and bool(refusal) == bool(said)
     assert set(hub.downloads) == {*WEIGHTS, "tokenizer_config.json"}
+
+
+def serve_from_the_hub(site: Site, hub: Hub, left_out: dict[str, bytes]) -> Path:
+    """The cache has no listing, as another gateway's would not."""
+    hub.publish((stored := with_template("first")) | left_out)
+    site.serve(model=(folder := file_by_file([*stored])))
+    return folder
+
+
+@pytest.mark.parametrize("site", [3], indirect=True)
+@pytest.mark.parametrize(
+    ("is_down", "left_out", "said"),
+    [
+        (False, {}, ""),
+        (True, {}, ""),
+        (False, {ADAPTER: b"{}"}, "someone/m has a LoRA adapter"),
+        (False, {"chat_template.jinja": b"a"}, "stored without chat_template.jinja"),
+    ],
+)
+def test_a_gateway_with_only_a_copy_asks_the_hub(
+    site: Site, hub: Hub, is_down: bool, left_out: dict[str, bytes], said: str
+) -> None:
+    shutil.rmtree(serve_from_the_hub(site, hub, left_out).parents[1])
+    site.boxes, hub.is_down = site.boxes[1:], is_down
+
+    refusal = refusal_after_a_start(site)
+
+    assert said in refusal and bool(refusal) == bool(said)
+
+
+@pytest.mark.parametrize("site", [3], indirect=True)
+@pytest.mark.parametrize("is_copy_first", [False, True])
+def test_the_gateway_that_was_given_a_folder_outranks_a_copy_that_has_not_heard_it(
+    site: Site, hub: Hub, is_copy_first: bool
+) -> None:
+    """This release takes a folder whose adapter was left out on purpose."""
+    serve_from_the_hub(site, hub, {ADAPTER: b"{}"})
+
+    if is_copy_first:
+        vet(site, site.last)
+    for box in site.first, site.last:
+        asyncio.run(Vetter(box, box.files, print).look_at_records())
+    site.gossip()
+
+    assert not refusal_now(site)
+
+
+@pytest.mark.parametrize("site", [1], indirect=True)
+def test_a_refusal_for_want_of_the_hub_ends_when_it_answers(
+    site: Site, hub: Hub, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(vetting, "ASK_AGAIN_S", 0)
+    serve_from_the_hub(site, hub, {})
+    as_an_earlier_release_left_it(site)
+    vetter, refusals = Vetter(site.first, site.first.files, print), []
+
+    for is_down in True, False:
+        hub.is_down = is_down
+        asyncio.run(vetter.look_at_records())
+        refusals.append(refusal_now(site))
+
+    assert "cannot say whether" in refusals[0] and not refusals[1]
 
 
 def test_an_8_bit_cache_that_its_biases_would_spoil_is_refused_even_by_a_copy(site: Site) -> None:

@@ -11,14 +11,23 @@ from relay.cluster.settings import noting
 
 def refusal_of(pool: Pool, catalog: Catalog) -> str:
     """Empty if there is none."""
-    prefix, settings = _prefix(pool), catalog.settings
-    notes = sorted(note for note in settings.notes if note.startswith(prefix))
-    return max(notes, key=settings.stamp_of, default="").removeprefix(prefix)
+    return _latest_note(pool, catalog).removeprefix(_prefix(pool))
+
+
+def stamp_of_verdict(pool: Pool, catalog: Catalog) -> int:
+    """0 if no gateway has noted one, for the model or against it."""
+    return catalog.settings.stamp_of(_latest_note(pool, catalog))
 
 
 def refusing(pool: Pool, why: str, stamp: int) -> Catalog:
     """Returns a change, to be merged. An empty reason takes a refusal back."""
     return Catalog(settings=noting([_prefix(pool) + why], stamp))
+
+
+def _latest_note(pool: Pool, catalog: Catalog) -> str:
+    prefix, settings = _prefix(pool), catalog.settings
+    notes = sorted(note for note in settings.notes if note.startswith(prefix))
+    return max(notes, key=settings.stamp_of, default="")
 
 
 def _prefix(pool: Pool) -> str:

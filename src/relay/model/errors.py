@@ -11,6 +11,10 @@ class CheckpointError(ValueError):
     """A checkpoint is missing, broken or of a kind that Relay does not run. The message is one line."""
 
 
+class UnlistedError(CheckpointError):
+    """Neither the Hub nor its cache says which files a model has."""
+
+
 def unsupported(what: str) -> CheckpointError:
     return CheckpointError(f"{what} is not supported: {SUPPORTED}")
 

@@ -32,7 +32,7 @@ from huggingface_hub.utils.tqdm import tqdm
 
 from relay.model.adapters import ADAPTER_CONFIG, refuse_adapter
 from relay.model.checkpoint import HUB_FOLDER, Checkpoint, open_checkpoint, reading
-from relay.model.errors import CONVERT_A_HEAD, CheckpointError
+from relay.model.errors import CONVERT_A_HEAD, CheckpointError, UnlistedError
 from relay.model.folder_tokenizer import SETTINGS, fallbacks_wanted
 from relay.model.gguf.file import HEAD_PREFIXES, model_name
 from relay.model.hugging_face import INDEX, SMALL_FILES, shards_of
@@ -85,12 +85,15 @@ def open_from_hub(model: HubId) -> Checkpoint:
     return checkpoint
 
 
-def check_stored(folder: Path, stored: Set[str]) -> None:
-    """Raises CheckpointError unless these files of a cached folder are the whole model. It fetches none."""
+def check_stored(folder: Path, copy: Path, stored: Set[str]) -> None:
+    """Raises CheckpointError unless these files of a cached folder are the whole model. It fetches none.
+
+    It reads only their `copy`, so the folder may be gone, or another machine's.
+    """
     found, commit, cache = HUB_FOLDER.search(str(folder)), folder.name, folder.parents[2]
     assert found, folder
-    with reading(folder):
-        repository, deciding = f"{found[1]}/{found[2]}", _deciding_files(folder)
+    with reading(copy):
+        repository, deciding = f"{found[1]}/{found[2]}", _deciding_files(copy)
     if (names := _listing(repository, commit, cache)) is None:
         cached = {each: try_to_load_from_cache(repository, each, cache, commit) for each in deciding - stored}
         if unknown := sorted(name for name, path in cached.items() if path is None):
@@ -105,7 +108,7 @@ def check_stored(folder: Path, stored: Set[str]) -> None:
 
 def _listing(repository: str, commit: str, cache: Path) -> list[str] | None:
     """The cache's, or else the Hub's, if that answers."""
-    with suppress(CachedRepoTreeNotFoundError):
+    with suppress(CachedRepoTreeNotFoundError, OSError):
         return [each.path for each in get_cached_repo_tree(repository, revision=commit, cache_dir=cache)]
     with suppress(Exception):  # The library lets its HTTP client's errors through.
         about = model_info(repository, revision=commit, timeout=ANSWER_S)
@@ -243,8 +246,8 @@ def _deciding_files(folder: Path) -> set[str]:
     return {*SMALL_FILES, *fallbacks_wanted(folder), ADAPTER_CONFIG} - {INDEX}
 
 
-def _cannot_say(repository: str, unknown: list[str], folder: Path) -> CheckpointError:
-    return CheckpointError(
+def _cannot_say(repository: str, unknown: list[str], folder: Path) -> UnlistedError:
+    return UnlistedError(
         f"the Hub does not answer, and the cache cannot say whether {repository} has "
         f"{', '.join(unknown)}, which would change its answers. Start once with the Hub in reach. "
         f"Or, if you know that the cache has the whole model, serve its folder: {folder}"
