@@ -13,6 +13,7 @@ In an independent test, two callers of Messages had ids that differed only after
 ## Fix
 
 Such a name gets a 400, as a long `user` always did. If a key names the tenant, the id is not used, and so is not refused.
+The first fix also refused a well-formed U+FFFD, which broke the script of [W307](w307-two-users-shared-a-row.md). Now only a body that had half a character is refused.
 
 ## Test
 

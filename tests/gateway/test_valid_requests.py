@@ -286,6 +286,7 @@ def test_a_name_that_would_be_taken_for_another_is_refused_unless_a_key_names_th
 def test_no_route_merges_names_that_differ_in_half_a_character(route):
     with pytest.raises(ApiError, match="a tenant's name"):
         parse(route, user="ann\ud800")
+    assert parse(route, user="ann\ufffd").tenant == "ann\ufffd"
 
 
 @pytest.mark.parametrize("route", BASES)

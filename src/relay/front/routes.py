@@ -12,7 +12,7 @@ from fastapi.responses import JSONResponse
 
 from relay.front.body.addressee import Addressee
 from relay.front.body.bodies import SamplingBody
-from relay.front.body.fields import Body
+from relay.front.body.fields import INVALID_UNICODE, Body
 from relay.front.dialects import (
     chat,
     completions,
@@ -32,7 +32,7 @@ from relay.front.request.parsed_request import DirectReply, ParsedRequest, ignor
 from relay.front.request.preprocessor import ECHOES, SCHEMA_CHECK, Preprocessor, Uploads, body_limit_bytes
 from relay.front.request_handler import RequestHandler
 from relay.front.tools.checks import flaw_under_schema
-from relay.gateway.errors import not_serving
+from relay.gateway.errors import bad_field, not_serving
 from relay.gateway.interface import DRAINING
 from relay.gateway.protocol.messages import Ask
 
@@ -51,7 +51,12 @@ class Route(NamedTuple):
     def prepare(self, content: bytes, model: ServedModel, tenant: str | None) -> ParsedRequest | DirectReply:
         if isinstance(body := self.body.parse(content), SamplingBody):
             body = body.model_copy(update=model.sampling_defaults | body.asked())
-        return self.parse(body, model, tenant).ignoring(*body.ignored())
+        parsed, ignored = self.parse(body, model, tenant), list(body.ignored())
+        name = parsed.tenant if tenant is None and isinstance(parsed, ParsedRequest) else ""
+        # Every broken character is read as that one, so two callers could get one name.
+        if INVALID_UNICODE in ignored and "\ufffd" in name:
+            raise bad_field("user", "a tenant's name may have no broken character")
+        return parsed.ignoring(*ignored)
 
 
 ROUTES = {

@@ -11,7 +11,6 @@ from pydantic import BeforeValidator, Field, model_validator
 
 from relay.front.body.content import Content, MessageContent, cannot_see, flatten, thought_in
 from relay.front.body.fields import THINKING_BUDGETS, Body, LenientBody, PastBody
-from relay.gateway.errors import bad_field
 from relay.gateway.request_limits import (
     MAX_BIASED_TOKENS,
     MAX_CHOICES,
@@ -343,8 +342,6 @@ class SamplingBody(ModelBody):
 
     def tenant(self, of_key: str | None) -> str:
         """Without API keys, the request names its own."""
-        if of_key is None and "\ufffd" in self.user:  # Every broken character is read as that one.
-            raise bad_field("user", "a tenant's name may have no broken character")
         return self.user if of_key is None else of_key
 
 

@@ -125,7 +125,7 @@ class Body(BaseModel):
         fields, is_damaged = read_json(content)
         if not isinstance(fields, dict):
             raise ApiError(400, "invalid_json", "The body must be a JSON object.")
-        return cls.of(fields).ignoring(*["invalid_unicode"] * is_damaged)
+        return cls.of(fields).ignoring(*[INVALID_UNICODE] * is_damaged)
 
     @classmethod
     def of(cls, fields: Mapping[str, object]) -> Self:
@@ -230,6 +230,7 @@ def _ignored_within(value: object) -> Iterator[str]:
             yield from _ignored_within(member)
 
 
+INVALID_UNICODE = "invalid_unicode"
 _SURROGATES = re.compile(
     rb"\\(?:\\|u[dD](?:[89abAB]..\\u[dD][c-fC-F]..|(?P<half>[89a-fA-F][0-9a-fA-F]{2})))"
 )  # An escaped backslash, a pair, or half of one.
