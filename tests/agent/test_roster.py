@@ -1,5 +1,6 @@
 """Gateways' rosters agree however they meet, and nothing that shuts a machine out is ever forgotten."""
 
+import asyncio
 from pathlib import Path
 
 import msgspec
@@ -120,6 +121,32 @@ def test_a_witness_pauses_by_the_number_of_workers_and_not_by_the_rosters_histor
     witness.on_no_update()
 
     assert witness.pause_s() == EVERY_S
+
+
+def test_a_witness_calls_every_gateway_within_its_longest_pause(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    folder, uncalled, paused_s = StateFolder(tmp_path), list("abcde"), list[float]()
+    folder.worker.gateways.publish("\n".join(uncalled))
+    witness, let_others_run = Witness(folder), asyncio.sleep
+    witness.on_update("a", ClusterUpdate([], [], None, workers=10_000))
+    witness.on_no_update()
+
+    async def call(_tell: object, _control_servers: object, address: str) -> None:
+        uncalled.remove(address)
+
+    async def pause(seconds: float) -> None:
+        paused_s.append(seconds)
+        await let_others_run(0)
+        if not uncalled:
+            raise asyncio.CancelledError
+
+    monkeypatch.setattr(asyncio, "to_thread", call)
+    monkeypatch.setattr(asyncio, "sleep", pause)
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(witness.run())
+
+    assert sum(paused_s) <= MAX_PAUSE_S
 
 
 def after_homecoming(name: str, *starts: tuple[str, str]) -> Roster:

@@ -133,6 +133,15 @@ def test_an_import_makes_no_admin_and_unmakes_none() -> None:
     assert key_commands.select(keys.merge(change.shards), RevokeKeys(not_in=[])) == {THIRD}
 
 
+def test_the_keys_file_is_read_only_to_select_by_tenant() -> None:
+    readings = [{THIRD: "only-in-the-file"}]
+
+    for request in RevokeKeys(ids=[id_of(SECOND)]), RevokeKeys(sha256=[SECOND]):
+        assert key_commands.select(BOTH, request, readings.pop) == {SECOND}
+
+    assert key_commands.select(BOTH, RevokeKeys(tenant="only-in-the-file"), readings.pop) == {THIRD}
+
+
 def test_a_key_that_is_given_as_an_id_is_neither_kept_nor_repeated() -> None:
     with pytest.raises(UserError, match="relay keys revoke -") as refusal:
         key_commands.select(BOTH, RevokeKeys(ids=[THIRD]))

@@ -200,7 +200,7 @@ class AdminApi:
 
     def _select(self, body: RevokeKeys) -> set[str]:
         return key_commands.select(
-            self._keys, body, KeysFile(self._own_file).tenants if self._own_file else {}
+            self._keys, body, lambda: KeysFile(self._own_file).tenants if self._own_file else {}
         )
 
     def _select_if_known(self, body: RevokeKeys) -> set[str] | None:

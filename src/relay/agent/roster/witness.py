@@ -32,7 +32,7 @@ from relay.system.disk import write_whole
 EVERY_S = 0.5
 TIMEOUT_S = 2.0
 UPDATE_LASTS_S = POLL_HELD_S + 2 * EVERY_S
-CALLS_PER_S = 50  # Of all the workers together, each pausing in proportion to their number.
+CALLS_PER_S = 50  # At one gateway, from all the workers, which pause in proportion to their number.
 MAX_PAUSE_S = 30.0
 ROSTER_BYTES_A_WORKER = 50  # At least. It gives their number until a gateway does.
 
@@ -75,7 +75,8 @@ class Witness:
                         address = idle[turn % len(idle)]
                         telling = asyncio.to_thread(self._tell, control_servers, address)
                         calls[address] = group.create_task(telling)
-                    await asyncio.sleep(self.pause_s())
+                    # The pause is each gateway's, or dead ones could keep a restarted one waiting too long.
+                    await asyncio.sleep(max(EVERY_S, self.pause_s() / max(1, len(idle))))
 
     def tell_all(self) -> None:
         """Blocks. Raises RefusedError."""

@@ -4,10 +4,9 @@ Every function raises UserError, having changed nothing.
 """
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import UTC, datetime
 from itertools import chain
-from types import MappingProxyType
 
 from msgspec import Struct
 
@@ -114,12 +113,12 @@ def import_keys(keys: Keyring, listed: Sequence[ImportedKey], now_ms: int) -> tu
     return Keyring.of(issued), Imported(added, len(issued) - added)
 
 
-def select(keys: Keyring, request: RevokeKeys, in_file: Mapping[str, str] = MappingProxyType({})) -> set[str]:
-    """The digests to revoke. `in_file` has the tenant of each that --api-keys lists."""
+def select(keys: Keyring, request: RevokeKeys, read_file: Callable[[], Mapping[str, str]] = dict) -> set[str]:
+    """The digests to revoke. `read_file` gives the tenant of each in --api-keys, which can take seconds."""
     digests = {*request.sha256, *(digest for each in request.ids for digest in _with_id(keys, each))}
     if request.tenant is not None:
         issued = (entry for shard in keys.shards.values() for entry in shard.known.items())
-        known = chain(in_file.items(), ((digest, issue.tenant) for digest, issue in issued))
+        known = chain(read_file().items(), ((digest, issue.tenant) for digest, issue in issued))
         if not (of_tenant := {digest for digest, tenant in known if tenant == request.tenant}):
             raise NoSuchKeyError("that tenant has no key; `relay keys list` shows those that have")
         digests |= of_tenant
