@@ -661,16 +661,18 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [D971](d971-two-tests-needed-a-fifth-of-a-core.md) | Two tests of a helper's limits needed a fifth of a core | mended |  |
 | [D972](d972-two-tests-had-races.md) | Two tests had races | mended |  |
 | [D1723](d1723-traceback-as-an-agent-stops.md) | A busy gateway's agent could log an `InvalidStateError` as it stopped | mended |  |
-| [S3040](s3040-a-removal-had-one-road.md) | A removed front was still served by a gateway whose agent hung, or whose disk had no inodes | mended |  |
-| [S3041](s3041-a-removed-machine-stopped-repairs.md) | A removed machine could stop all repairs | mended |  |
-| [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended |  |
+| [S3040](s3040-a-removal-had-one-road.md) | A removed front was still served by a gateway whose agent hung, or whose disk had no inodes | mended | yes |
+| [S3041](s3041-a-removed-machine-stopped-repairs.md) | A removed machine could stop all repairs | mended | yes |
+| [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended | yes |
 | [H3200](h3200-ctrl-c-left-a-lock-held.md) | Ctrl-C could hang `relay up`, or go unheeded | mended |  |
-| [W3201](w3201-a-short-ring-cut-prompts-and-refused-for-good.md) | While a machine was away, prompts were cut shorter, and good requests got a final 400 | mended |  |
-| [S3202](s3202-revoking-a-tenant-missed-the-file.md) | Revoking a tenant's keys missed those that only the keys file had | mended |  |
-| [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended |  |
+| [W3201](w3201-a-short-ring-cut-prompts-and-refused-for-good.md) | While a machine was away, prompts were cut shorter, and good requests got a final 400 | mended | yes |
+| [S3202](s3202-revoking-a-tenant-missed-the-file.md) | Revoking a tenant's keys missed those that only the keys file had | mended | yes |
+| [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended | yes |
 | [H3204](h3204-a-full-disk-froze-the-cells.md) | One gateway's full disk kept every cell from getting another gateway | mended |  |
 | [H3205](h3205-the-sound-cell-was-emptied.md) | Removing the first cell's dead machines stopped the sound cell | mended |  |
-| [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended |  |
+| [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended | yes |
 | [H3212](h3212-retired-front-spoiled-every-total.md) | A front that was retired at the upgrade made `--strict` fail for every earlier day | mended |  |
-| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |
+| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended | yes |
 | [H3208](h3208-a-totals-memory-grows.md) | A total's memory grows with the requests that keep a row | open |  |
+| [S3275](s3275-a-witness-called-dead-gateways-first.md) | A restored gateway took a revoked key while a worker that knew was calling dead gateways | mended |  |
+| [T3276](t3276-every-revocation-read-the-keys-file.md) | Every revocation first parsed the whole keys file | mended |  |
