@@ -664,7 +664,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S3040](s3040-a-removal-had-one-road.md) | A removed front was still served by a gateway whose agent hung, or whose disk had no inodes | mended | yes |
 | [S3041](s3041-a-removed-machine-stopped-repairs.md) | A removed machine could stop all repairs | mended | yes |
 | [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended | yes |
-| [H3200](h3200-ctrl-c-left-a-lock-held.md) | Ctrl-C could hang `relay up`, or go unheeded | mended |  |
+| [H3200](h3200-ctrl-c-left-a-lock-held.md) | Ctrl-C could hang `relay up`, or go unheeded | mended | yes |
 | [W3201](w3201-a-short-ring-cut-prompts-and-refused-for-good.md) | While a machine was away, prompts were cut shorter, and good requests got a final 400 | mended | yes |
 | [S3202](s3202-revoking-a-tenant-missed-the-file.md) | Revoking a tenant's keys missed those that only the keys file had | mended | yes |
 | [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended | yes |
