@@ -23,6 +23,9 @@ Every final refusal and every cut is measured against the whole ring, and one la
 A request under `-1` that was served with a shorter prompt now waits for the machine, or for `relay remove`. After a removal, a prompt that only the first, larger ring could hold
 gets a 503 during a later outage, and its 400 afterwards. A machine that joined a ring which was already short is not waited for in this way.
 
+A second test showed the same cut and the same 400s once a whole ring has been down for 25 s while a smaller one serves. That is what 0.7 promises (P337):
+such a ring no longer counts towards `max_model_len`. It was left so.
+
 ## Test
 
 `test_a_short_ring_neither_cuts_a_prompt_nor_refuses_choices_for_good` and `test_it_still_waits_for_a_lost_machine_after_another_has_been_removed`.

@@ -35,7 +35,7 @@ class AdmissionControl:
 
     @property
     def whole_context(self) -> int:
-        """Likewise, once every machine is back. No fault may cut a prompt, or refuse it for good."""
+        """Likewise, once short rings have grown back. Only this may cut a prompt, or refuse it for good."""
         return min(self._most_context, max(self.cluster.regrown_slots, self.context))
 
     @property
