@@ -243,7 +243,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended | yes |
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
-| [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended |  |
+| [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended | yes |
 | [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended |  |
 | [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended |  |
 | [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended |  |
