@@ -476,9 +476,9 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H2102](h2102-long-gossip-never-arrived.md) | A gateway with a thin link and many keys could never catch up | mended |  |
 | [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
 | [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |
-| [H3020](h3020-a-lost-coordinator-freezes-the-rest.md) | One coordinator's crash or short pause froze every stream at every gateway | mended |  |
-| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue | mended |  |
-| [H3022](h3022-a-full-share-fails-running-streams.md) | A lost gateway failed the running streams of a tenant that had a full share at the next | mended |  |
+| [H3020](h3020-a-lost-coordinator-freezes-the-rest.md) | One coordinator's crash or short pause froze every stream at every gateway | mended | yes |
+| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue | mended | yes |
+| [H3022](h3022-a-full-share-fails-running-streams.md) | A lost gateway failed the running streams of a tenant that had a full share at the next | mended | yes |
 | [H3250](h3250-workers-that-share-a-core-stay-down.md) | Twelve workers that share one busy core can keep every ring down, with no fault | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
