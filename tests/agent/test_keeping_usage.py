@@ -131,7 +131,7 @@ def test_a_front_that_hangs_is_removed_only_once_it_has_stopped(machines, hung):
     assert front.process.wait(300) == 0
     machines.wait_until(lambda: is_total_whole(other))
     machines.wait_until(lambda: other.operate("remove", front.name).returncode == 0)
-    assert is_total_whole(other)
+    machines.wait_until(lambda: is_total_whole(other))  # A gap that the removal left would stay for good.
 
 
 def test_a_front_that_hangs_in_a_request_is_not_taken_for_gone_once_its_links_are_dropped(machines):

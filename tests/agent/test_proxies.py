@@ -21,6 +21,7 @@ from experiments.fronts.proxies import command_for
 from relay.system.processes import LOOPBACK, Ports, ProcessGroup, wait_until
 from relay.testbed.cluster.probes import is_healthy
 from tests.gateway.readings import Reading, connect, metric, reference, request
+from tests.processes import have_ended
 from tools.machines import Machine, Machines
 
 pytestmark = [pytest.mark.long, pytest.mark.xdist_group("proxies")]
@@ -70,8 +71,9 @@ def test_an_error_with_a_prefix_reaches_its_client(proxied):
         generated = metric(http, "relay:committed_tokens_total")
         asked = client.submit(http.post, "/v1/completions", json=request(max_tokens=4000))
         machines.wait_until(lambda: metric(http, "relay:committed_tokens_total") > generated + 20)
-        gateway.child("front").send_signal(signal.SIGINT)
+        (front := gateway.child("front")).send_signal(signal.SIGINT)
 
+    assert have_ended([front])  # The next test shares the cluster, and must find a front that stays.
     assert asked.result().status_code == 503
     error = asked.result().json()["error"]
     assert error["code"] == "shutdown" and error["committed"]["token_ids"]

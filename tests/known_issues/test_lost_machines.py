@@ -18,6 +18,8 @@ def test_a_lost_machine_costs_under_20_s_where_its_streams_take_14_to_compute_ag
     sim.crash(sim.stage(1), power_loss=True)
     sim.finish()
 
+    if any(each.failures or each.tokens != sim.unsplit(each.job) for each in streams):
+        pytest.fail("a stream was cut or wrong, and the mark excuses only the gap")
     assert longest_gap_s(streams) < 20
 
 
