@@ -35,6 +35,15 @@ LLAMA = """\
 {"name": "{{ call.function.name }}", "parameters": {{ call.function.arguments | tojson }}}
 {%- endfor %}
 {% endfor %}"""
+# It asks for calls, but shows only a reply's text. With thinking off, each reply opens with an empty thought.
+SMOLLM3 = """\
+{%- set opening = '# assistant:\\n' + ('<think>\\n\\n</think>\\n' if enable_thinking is false else '') %}
+{%- if tools %}# tools: {{ tools | tojson }} Put each call between <tool_call> and </tool_call>.
+{% endif %}
+{%- for message in messages %}
+{{- opening if message.role == 'assistant' else '# user:\\n' }}{{ message.content.lstrip('\\n') }}
+{% endfor %}
+{%- if add_generation_prompt %}{{ opening }}{% endif %}"""
 
 # Each has a habit of some real template's.
 CARELESS = {

@@ -7,7 +7,7 @@ from relay.grammar.calls.formats import CallFormat
 from tests.gateway.conversations import CHECKPOINT, parse, prompt
 from tests.gateway.conversations import served as served
 from tests.gateway.families import ALL, FOLDER, FORMATS, GPT_OSS, TOOLS, model_of
-from tests.gateway.templates import QWEN, QWEN_CODER
+from tests.gateway.templates import QWEN, QWEN_CODER, SMOLLM3
 
 CALL = {"role": "assistant", "tool_calls": [{"id": "c", "function": {"name": "f", "arguments": "{}"}}]}
 TURNS = {
@@ -38,18 +38,35 @@ def test_an_agents_history_keeps_the_models_format_and_its_order(name, shape):
     assert said == sorted(said, key=text.index)
 
 
-def test_a_template_that_asks_for_calls_but_shows_only_text_keeps_its_own_words_for_tools(served):
-    """As SmolLM3's does."""
-    model = served(QWEN.replace("in message.tool_calls", "in []"))
+@pytest.mark.parametrize("thinks", [True, False])
+@pytest.mark.parametrize("thought", [None, "Hm."])
+def test_a_call_in_text_has_one_empty_thought_and_its_result_is_marked(served, thinks, thought):
+    """In other wordings the trained SmolLM3 often gives no answer, or loses its cached prefix."""
+    model, fields = served(SMOLLM3), {"tools": TOOLS, "enable_thinking": thinks}
+    system, user, call, result = messages_of("SUWT")
+    history = [system, user, call | {"reasoning": thought}, result]
 
-    first, second = (prompt(model, messages=messages_of(shape), tools=TOOLS) for shape in ("SU", "SUWT"))
-
-    assert second.startswith(first + 'kept_2_\n<tool_call>\n{"name": "f", "arguments": {}}\n</tool_call>')
-    assert "# tool:\nkept_3_" in second
-    thoughtful = [*messages_of("U"), CALL | {"reasoning": "Hm."}, *messages_of("T")]
-    assert "# assistant:\n<think>\nHm.\n</think>\n<tool_call>" in prompt(
-        model, messages=thoughtful, tools=TOOLS
+    first, second, third = (
+        prompt(model, messages=messages, **fields)
+        for messages in (history[:2], history, [*history, *messages_of("WT")])
     )
+
+    assert second.startswith(first) and third.startswith(second)
+    assert (
+        '# assistant:\n<think>\n\n</think>\nkept_2_\n<tool_call>\n{"name": "f", "arguments": {}}\n</tool_call>\n'
+        "# user:\nThe tool returned: kept_3_\n"
+    ) in second
+
+
+@pytest.mark.parametrize(
+    ("source", "said"),
+    [(SMOLLM3, "<think>Hm.</think>"), (SMOLLM3.replace("</think>", ""), "Wait.")],
+    ids=["the text has a thought", "the model never thinks"],
+)
+def test_a_call_in_text_gets_no_thought_that_it_has_no_use_for(served, source, said):
+    messages = [*messages_of("U"), CALL | {"content": said}, *messages_of("T")]
+
+    assert f"# assistant:\n{said}\n<tool_call>" in prompt(served(source), messages=messages, tools=TOOLS)
 
 
 def test_harmony_is_asked_for_its_own_calls_even_in_plain_words(served):

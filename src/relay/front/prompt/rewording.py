@@ -17,7 +17,7 @@ from itertools import count, groupby
 from typing import Literal, NamedTuple, cast
 
 from relay.front.body.bodies import JsonObject
-from relay.front.prompt.authorship import joined, own
+from relay.front.prompt.authorship import joined, own, shadow_of
 from relay.front.prompt.chat_template import ChatTemplate, Turn, last_reply
 from relay.front.prompt.schema_marks import partly_shown, with_schema_described
 from relay.front.prompt.tool_results import beside_their_calls, in_order_of_calls
@@ -33,6 +33,7 @@ _AFTER_TOOLS = "\n</tools>\n\nTo call one, reply with:\n"
 # Without this, a small model answers each result with the same call again.
 _AFTER_EXAMPLE = "\n\nOnce you have the results that you need, answer in plain words."
 _BEFORE_RESULT = "The tool returned: "  # A model that knows no tools would copy a tag, and invent a result.
+_EMPTY_THOUGHT = f"{THINK}\n\n{END_THINK}\n"
 
 ToolStyle = Literal["as given", "filled in", "described", "in plain words"]  # The last: past calls too.
 _TOOL_STYLES: tuple[ToolStyle, ...] = ("as given", "filled in", "described", "in plain words")
@@ -82,6 +83,7 @@ class Wording(NamedTuple):
     fixes: Fix
     partly_shown: frozenset[int] = frozenset()  # These tools get their schemas in their descriptions too.
     hides_names: bool = False  # Of the messages' authors.
+    has_empty_thoughts: bool = False  # The template writes them, as SmolLM3's does under /no_think.
 
     @property
     def call_format(self) -> CallFormat:
@@ -103,7 +105,8 @@ class Wording(NamedTuple):
         if self.tool_style == "in plain words":
             turns = _calls_in_turns_of_text(turns)
         elif Fix.CALLS_IN_TEXT in self.fixes and self.call_format is CallFormat.TAGGED_JSON:
-            turns = [_thought_and_calls_in_text(each) if _calls(each) else each for each in turns]
+            needs_thoughts = self.template.reasoning == "possible" and not self.has_empty_thoughts
+            turns = _calls_in_turns_of_text([*map(_with_empty_thought, turns)] if needs_thoughts else turns)
         if self.tool_style in ("described", "in plain words") or not self.template.shows_tools:
             turns, tools = _with_tools_described(turns, tools, MARKS[self.call_format]), []
         elif self.tool_style == "filled in":
@@ -152,6 +155,7 @@ def fit(template: ChatTemplate, turns: list[Turn], tools: list[JsonObject], vari
                     return wording._replace(
                         partly_shown=_partly_shown(wording, tools, variables),
                         hides_names=text.count(_NAME_MARK) < len(named),
+                        has_empty_thoughts=2 * _EMPTY_THOUGHT in shadow_of(text),
                     )
             except ApiError as error:
                 refusal = error
@@ -373,7 +377,7 @@ def _without_strays(turns: list[Turn]) -> Iterator[Turn]:
 
 
 def _calls_in_turns_of_text(turns: list[Turn]) -> list[Turn]:
-    """For a template that knows no tools: tagged JSON, spelled out in ordinary messages."""
+    """For a template that shows no calls: tagged JSON, spelled out in ordinary messages."""
     plain: list[Turn] = []
     for is_result, run in groupby(turns, lambda turn: turn["role"] == "tool"):
         if is_result:
@@ -395,10 +399,14 @@ def _calls_in_plain_words(turn: Turn) -> Turn:
     return _without_calls(turn) | {"content": joined(filter(None, parts), "\n")}
 
 
-def _thought_and_calls_in_text(turn: Turn) -> Turn:
-    """As the model wrote them. Shown a call without its thought, SmolLM3 makes that call again."""
-    thought = turn.get("reasoning_content") and _between(THINK, turn["reasoning_content"], END_THINK)
-    return _calls_in_plain_words(turn | {"thinking": thought, "reasoning_content": None})
+def _with_empty_thought(turn: Turn) -> Turn:
+    """After a call with no thought, SmolLM3 calls again. After its own, it answers inside the next one.
+
+    The measurements are in journal/bugs/w3270-no-answer-after-a-result.md.
+    """
+    if not _calls(turn) or turn["content"].lstrip().startswith(THINK):
+        return turn
+    return turn | {"thinking": own(_EMPTY_THOUGHT.removesuffix("\n"))}
 
 
 def _between(opening: str, text: str, closing: str) -> str:
