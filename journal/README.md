@@ -151,6 +151,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [The large open models](large-open-models.md). Five families as options of one layer, latent attention on the ordinary kernel, and
   twelve formats of tool calls as one table.
 - [Gemma 4 and Mistral 3](gemma-4-and-mistral-3.md). Windowed layers with heads of their own, queries that grow, and a notation for calls
+- [Wording a tool's result](wording-a-result.md). SmolLM3 answers if its past call follows an empty thought
   that one small machine turns into JSON for both the parser and the grammar.
 - [Sparse attention](sparse-attention.md). A row's chosen slots are gathered into a short sequence for the ordinary kernel, and layers that share a choice stay in one stage.
 - [Which layers each stage takes](splitting.md). One search over all splits counts every stage's memory and work, and

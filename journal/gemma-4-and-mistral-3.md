@@ -73,6 +73,7 @@ With `/think` it is less sound. These are greedy replies to one result, for thre
 | The same, with the tags on lines of their own. **Chosen** | 0 | 2 | 1 was still thinking after 64 tokens |
 
 So a loop ends, but its answer may come as reasoning, with no content. Putting the result between `<tool_response>` tags did not help.
+This was worse than 0.7, and has been [replaced](wording-a-result.md).
 
 ## How near they are
 

@@ -250,6 +250,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended |  |
 | [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
 | [W3220](w3220-an-echo-met-no-limit.md) | `echo` with `max_tokens: 0` was billed, but met no limit | mended |  |
+| [W3270](w3270-no-answer-after-a-result.md) | With thinking on, SmolLM3 gave no answer after a tool's result | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
 | [W3012](w3012-yarn-reached-layers-that-lack-it.md) | With YaRN, SmolLM3 and Gemma 3 were other models | mended | yes |
@@ -611,6 +612,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T782](t782-drafters-compared-on-one-sample.md) | A short run of `relay distill --url` took the name of a far better drafter | mended |  |
 | [T701](t701-silence-after-a-resumes-check.md) | A stream could be silent for 10 s after its resume had been checked | mended |  |
 | [T805](t805-blamed-partner-is-passed-over.md) | A partner with every page was passed over for 10 s after it had paused | mended | yes |
+| [T3082](t3082-first-result-rewrote-the-prompt.md) | With SmolLM3, the first tool result rewrote the whole prompt | mended |  |
 | [T846](t846-append-was-taken-for-a-cut-line.md) | A line that was appended to a keys file was taken for the end of a cut one | mended |  |
 | [T900](t900-chats-behind-their-own-tenant.md) | Chats can wait over 15 s behind their own tenant's large request | **open** |  |
 | [T901](t901-borrower-loses-its-turn.md) | A request that claimed lent pages can lose them within its 8 s | **open** |  |

@@ -402,7 +402,7 @@ def _calls_in_plain_words(turn: Turn) -> Turn:
 def _with_empty_thought(turn: Turn) -> Turn:
     """After a call with no thought, SmolLM3 calls again. After its own, it answers inside the next one.
 
-    The measurements are in journal/bugs/w3270-no-answer-after-a-result.md.
+    The measurements are in journal/wording-a-result.md.
     """
     if not _calls(turn) or turn["content"].lstrip().startswith(THINK):
         return turn
