@@ -53,7 +53,8 @@ def test_a_call_in_text_has_one_empty_thought_and_its_result_is_marked(served, t
 
     assert second.startswith(first) and third.startswith(second)
     assert (
-        '# assistant:\n<think>\n\n</think>\nkept_2_\n<tool_call>\n{"name": "f", "arguments": {}}\n</tool_call>\n'
+        "# assistant:\n<think>\n\n</think>\nkept_2_\n"
+        '<tool_call>\n{"name": "f", "arguments": {}}\n</tool_call>\n'
         "# user:\nThe tool returned: kept_3_\n"
     ) in second
 
