@@ -8,7 +8,7 @@ architecture](../docs/architecture.md) is the best introduction.
 [The bugs](bugs/README.md) have an index of their own, and [some limits](limits.md) have no fix. [The audit of `86e8e0c4`](audits/86e8e0c4.md) checks the promises from outside.
 These parts of 0.7 were tried by someone who did not write them: [the manual](audits/newcomer-0.7.md); [the new accounts](audits/usage-0.7.md); [the upgrade to 0.7](audits/upgrade-0.7.md); [the accept queue and lost holders](audits/ports-and-holders-0.7.md); [workers with no lease](audits/control-plane-0.7.md); [shedding, rate limiters and the accounts process](audits/fronts-and-accounts-0.7.md); [rings that shrink and grow](audits/fitting-rings-0.7.md); [the 8-bit types and the drafters](audits/int8-and-drafts-0.7.md); [small steps, biased keys, loans and unequal twins](audits/small-steps-and-loans-0.7.md); [forwarding, NAT and thin links](audits/paths-0.7.md); [the new models and `relay plan`](audits/models-0.7.md); [the gateways' short ways](audits/short-ways-0.7.md); [fetching through a peer, pauses and thin cities](audits/no-spares-0.7.md).
 [A stall in an earlier audit's `trials`](audits/stall-in-trials.md) was traced to etcd's syncs. The audit's newer scenarios [show known bugs at `df50ad1e`](audits/df50ad1e.md), and [changed tests have had a second reader](audits/changed-tests.md).
-[Three independent tests](audits/testers-0.8.md) began 0.8.
+[Three independent tests](audits/testers-0.8.md) began 0.8, and [its changed tests had a second reader](audits/changed-tests-0.8.md).
 Earlier ones were [at `1b823a32`](audits/1b823a32.md), [at `721317df`](audits/721317df.md), [at `b7716885`](audits/b7716885.md), [at `4da9a81c`](audits/4da9a81c.md), [at `9ab60eb1`](audits/9ab60eb1.md), [at `8fe7f30`](audits/8fe7f30.md), [at `7c672c5`](audits/7c672c5.md), [at `9e3fc46`](audits/9e3fc46.md), [at `c3ef762`](audits/c3ef762.md), and [at `e9e6d20` and `df8540b`](audits/df8540b.md).
 
 ## Read these five first
