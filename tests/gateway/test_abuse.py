@@ -111,6 +111,20 @@ def test_unread_replies_use_up_only_their_own_tenants_share():
     assert ledger.held("mallory") == len(b"a token")
 
 
+def test_many_tenants_that_hold_little_make_no_reply_too_large_until_memory_is_short():
+    ledger = TenantShares()
+    for tenant in range(600):
+        ledger.add(tenant, 1000)
+    (reply := SendBuffer(None, ledger, "alice")).put(bytes(MIB))
+
+    reply.check_share()
+
+    for tenant in range(600):
+        ledger.add(tenant, ALL_REPLIES_BYTES // 600)
+    with pytest.raises(ApiError, match="too large"):
+        reply.check_share()
+
+
 @pytest.mark.parametrize(
     ("payload", "refusal"),
     [

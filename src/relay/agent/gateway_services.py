@@ -83,7 +83,8 @@ class GatewayServices:
         self._announced: Gateway | None = None
         self._outbid: set[str] = set()
         self._ports = Ports()
-        self._proxy_port, self.etcd_url = self._ports.reserve(), f"https://{LOOPBACK}:{self._ports.reserve()}"
+        self._proxy_port = machine.listeners.reserve(self._ports)
+        self.etcd_url = f"https://{LOOPBACK}:{machine.listeners.reserve(self._ports)}"
         proxy = {"HTTPS_PROXY": f"http://{LOOPBACK}:{self._proxy_port}", "NO_PROXY": LOOPBACK}
         self.etcd = Child("etcd", group, self._folder.logs, ENVIRONMENT | proxy)
         self._duties = DutyTable(self.gossiper.roster)
@@ -154,7 +155,7 @@ class GatewayServices:
         self._announce()
         with suppress(OSError):  # It holds, and is saved later.
             self.gossiper.merge(Roster(demands_keys=self._demands_keys, editions=frozenset({EDITION})))
-        peer_port = stack.enter_context(closing(self._ports)).reserve()
+        peer_port = listeners.reserve(stack.enter_context(closing(self._ports)))
         pool_status = PoolStatus(self._api.url(LOOPBACK), self.gossiper, self._control_servers)
         admin = AdminApi(
             folder,

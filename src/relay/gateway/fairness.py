@@ -20,6 +20,7 @@ class TenantShares:
 
     def __init__(self) -> None:
         self._held: dict[Hashable, int] = {}
+        self._all_held = 0
 
     @property
     def is_empty(self) -> bool:
@@ -29,10 +30,14 @@ class TenantShares:
         return self._held.get(owner, 0)
 
     def is_over_share(self, owner: Hashable, total: int) -> bool:
-        """A fair share is `total` divided among the present holders and one newcomer."""
-        return self.held(owner) > total // (len(self._held) + 1)
+        """A fair share is `total` divided among the present holders and one newcomer.
+
+        Many holders may hold little, so an owner can also have as much as it leaves free.
+        """
+        return self.held(owner) > max(total // (len(self._held) + 1), total - self._all_held)
 
     def add(self, owner: Hashable, amount: int) -> None:
+        self._all_held += amount
         if held := self.held(owner) + amount:
             self._held[owner] = held
         else:

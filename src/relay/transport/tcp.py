@@ -15,6 +15,8 @@ CONNECT_AGAIN_S, MAX_CONNECT_TRIES = 0.25, 16
 KEEPALIVE_IDLE_S, UNANSWERED_S = 2, 5
 # What the kernel may hold unsent. The rest waits with us, where it can be counted.
 MAX_UNSENT_BYTES = 128 << 10
+# Linux's number for it. A Python that was built with old headers, as conda's is, lacks the name.
+TCP_NOTSENT_LOWAT: int = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 # A proxy that will pass datagrams to the same peer says where, as the link emulator does.
 DATAGRAM_PORT_HEADER = b"Relay-Datagram-Port"
 
@@ -44,8 +46,8 @@ def tune(sock: socket.socket) -> None:
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     sock.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)  # Ends links to vanished machines.
     ask_for_bbr(sock)
-    with suppress(OSError, AttributeError):
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+    with suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
 
 
 def end_when_unanswered(sock: socket.socket) -> None:

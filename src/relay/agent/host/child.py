@@ -105,14 +105,18 @@ class Child:
         while self.is_wanted:
             began_s = time.monotonic()
             on_event({"event": "starting"})
-            await self.run(command, on_event)
+            try:
+                await self.run(command, on_event)
+            except OSError as error:  # No descriptors or memory to start it with. The other children go on.
+                self.failure = f"the {self.name} could not be started: {error}"
+            else:
+                was_told_to_end = self.process and self.process.returncode in (0, -signal.SIGKILL)
+                if not was_told_to_end:
+                    on_failure()
+                if was_told_to_end or time.monotonic() - began_s > STEADY_AFTER_S:
+                    backoff.reset()
             if self.is_wanted:
                 on_event({"event": "ended", "reason": self.failure})
-            was_told_to_end = self.process and self.process.returncode in (0, -signal.SIGKILL)
-            if not was_told_to_end:
-                on_failure()
-            if was_told_to_end or time.monotonic() - began_s > STEADY_AFTER_S:
-                backoff.reset()
             await backoff.wait()
 
     async def drain(self) -> None:
@@ -146,7 +150,7 @@ class _Output:
     def is_overdue(self, process: Process) -> bool:
         """Whether the pulse that it promised is late. One that somebody has stopped is theirs to resume."""
         if self._silence.tick(time.monotonic()) > self.promised_s / 2:
-            with suppress(psutil.Error):
+            with suppress(psutil.Error, OSError):
                 if psutil.Process(process.pid).status() == psutil.STATUS_STOPPED:
                     self._silence.hear(time.monotonic())
         return self._silence.seconds > self.promised_s

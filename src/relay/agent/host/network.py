@@ -1,5 +1,6 @@
 """Which address and ports a machine offers to the others."""
 
+import errno
 import re
 import socket
 import sys
@@ -12,7 +13,7 @@ import psutil
 
 from relay.errors import UserError
 from relay.options import EVERY_ADDRESS
-from relay.system.processes import LOOPBACK, POLL_S
+from relay.system.processes import LOOPBACK, POLL_S, Ports
 from relay.transport.tcp import is_loopback, join_address, listen_on, split_address
 
 MAX_PORTS_TRIED = 500
@@ -139,6 +140,16 @@ class Listeners:
                 self.hold(port, host or self.bind)
                 return port
         raise UserError(f"no port from {first_port} on is free; choose another --node-port")
+
+    def reserve(self, ports: Ports) -> int:
+        """One of those that no claim has, or will get. A claim alone would not keep `ports` from it."""
+        while True:
+            try:
+                self.hold(port := ports.reserve(), LOOPBACK)
+                return port
+            except OSError as error:
+                if error.errno != errno.EADDRINUSE:
+                    raise
 
     def hold(self, port: int, host: str) -> None:
         """Raises OSError if it is taken."""

@@ -18,6 +18,8 @@ from typing import Any
 
 import structlog
 
+from relay.transport.tcp import TCP_NOTSENT_LOWAT
+
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 # The kernel would take megabytes for a slow reader, and then have no room for an ending.
 KERNEL_UNSENT_BYTES = 64 * 2**10
@@ -32,7 +34,7 @@ def limit_slow_readers(listener: socket.socket) -> None:
     """Every connection that it accepts has the same limits."""
     with suppress(AttributeError, OSError):  # This kernel lacks an option.
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAF_CLIENT_MS)
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+        listener.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
 
 
 class OutletContext(ssl.SSLContext):
@@ -173,7 +175,7 @@ class Outlet(asyncio.Transport):
         """The kernel takes what it has room for, and a `cat` that outlives us sends the rest."""
         rest, self._unsent = self._unsent, bytearray()
         # A size that we set may be less than the one that the kernel chose, so that one is filled first.
-        for option in (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT), (socket.SOL_SOCKET, socket.SO_SNDBUF):
+        for option in (socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT), (socket.SOL_SOCKET, socket.SO_SNDBUF):
             with suppress(OSError):
                 self.get_extra_info("socket").setsockopt(*option, _MOST)
             del rest[: self._give_to_kernel(rest)]
