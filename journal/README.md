@@ -144,6 +144,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [Idle threads sleep, each on its own core, and never yield](shared-cores.md). Beside a busy loop on every core, a stage keeps over 0.4 of its speed and not a sixth.
 - [Recurrent layers under a draft tree](recurrent-states.md). The plain recurrence, with drafts replayed from a log, so
   that every state is only a cache.
+- [Refusing a model that is already stored](stored-refusals.md). A note in the roster takes its names, and the other models are served.
 - [Features that were left out of 0.8](unreleased-features.md). `relay plan`, Gemma 4, Mistral 3 and sparse attention are kept as a patch.
 - [`relay plan`](relay-plan.md). The planner's own arithmetic for memory, and a few timed layers for speed. On four machines with `--poll`, memory was within 6% and speed within 32%. Without it, speed was up to 53% off, and on one shared host 116%.
 - [The large open models](large-open-models.md). Five families as options of one layer, latent attention on the ordinary kernel, and
@@ -214,6 +215,7 @@ first choice is the model's token. Unless an entry says otherwise, its figures u
 - [The link is the lease](link-is-the-lease.md). Workers register with their cell's coordinators, so no gateway works for another cell's workers.
 - [Forming fed its own overload](forming-under-load.md). Changes that can wait do, a busy link is seldom probed, and 168 rings form in about a minute.
 - [50,000 streams on 28 gateways](fifty-thousand-streams.md). A coordinator takes a few starts in each pass, so that lateness does not spread. The gateways are full at 46,000.
+- [Moving streams between coordinators](moving-streams.md). They move as fast as they are taken, and running ones go before every new request.
 - [Accounts have a process of their own](accounts-process.md). The agent passes pages and totals on as bytes. Also: why leases lapsed in `churn`, and why agents grew.
 - [Usage on three gateways](usage-on-three-gateways.md). A book's holders follow from its name and the roster.
 - [Statements of usage](usage-statements.md). Only a machine's own word accounts for it, and all else is a named gap.

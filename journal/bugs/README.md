@@ -253,6 +253,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
 | [W3012](w3012-yarn-reached-layers-that-lack-it.md) | With YaRN, SmolLM3 and Gemma 3 were other models | mended |  |
+| [W3013](w3013-a-stored-adapter-was-served-as-its-base.md) | A model with an adapter that 0.6 had stored was still served as its base | mended |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
 | [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended |  |
 | [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended |  |
@@ -474,6 +475,10 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H2102](h2102-long-gossip-never-arrived.md) | A gateway with a thin link and many keys could never catch up | mended |  |
 | [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
 | [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |
+| [H3020](h3020-a-lost-coordinator-freezes-the-rest.md) | One coordinator's crash or short pause froze every stream at every gateway | mended |  |
+| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue | mended |  |
+| [H3022](h3022-a-full-share-fails-running-streams.md) | A lost gateway failed the running streams of a tenant that had a full share at the next | mended |  |
+| [H3250](h3250-workers-that-share-a-core-stay-down.md) | Twelve workers that share one busy core can keep every ring down, with no fault | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
 | [S3](s3-forged-turns.md) | A file that an agent read could speak as the user | mended | yes |
@@ -665,3 +670,6 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended |  |
 | [H3204](h3204-a-full-disk-froze-the-cells.md) | One gateway's full disk kept every cell from getting another gateway | mended |  |
 | [H3205](h3205-the-sound-cell-was-emptied.md) | Removing the first cell's dead machines stopped the sound cell | mended |  |
+| [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended |  |
+| [H3212](h3212-retired-front-spoiled-every-total.md) | A front that was retired at the upgrade made `--strict` fail for every earlier day | mended |  |
+| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |

@@ -58,7 +58,7 @@ class Cluster(Agents):
 
         asked = min(self.linked)
         gossiper = AsyncMock(roster=self.roster, answers=AsyncMock(return_value=False))
-        removals = Removals(Mock(confirm=confirm), gossiper, Mock(call=call), Mock())
+        removals = Removals(Mock(confirm=confirm), gossiper, Mock(call=call), Mock(), Mock())
         return await removals.remove(name, asked, force=force)
 
     async def gaps_of(self, day: int | None = None) -> set[tuple[str, str]]:
@@ -147,6 +147,13 @@ async def test_a_stopped_front_takes_force_while_a_gateway_that_may_have_seen_it
     cluster.link(FIVE)
     await cluster.relay_remove("front-1")
     assert await cluster.gaps_of() == set()
+
+
+@story
+async def test_a_front_that_has_not_run_since_the_upgrade_is_removed_with_no_gap(cluster):
+    cluster.add(Roster(fronts={"front-1": ""}))
+
+    assert await cluster.relay_remove("front-1") == [] and await cluster.gaps_of() == set()
 
 
 @story

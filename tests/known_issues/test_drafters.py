@@ -70,11 +70,15 @@ class SlowRing:
 
 
 @known_issue("T3084")
-def test_samples_that_outlast_their_time_are_abandoned(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> None:
+def test_samples_that_outlast_their_time_are_abandoned(
+    monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
     ring = SlowRing()
     monkeypatch.setattr(collecting, "time", SimpleNamespace(monotonic=lambda: ring.now_s))
     monkeypatch.setattr(collecting, "TICK_S", 0.001)
 
-    collecting.Collection(lambda _: Mock(length=100), tmp_path, wanted=1000, seconds=36).run([ring], ring.tick)
+    collecting.Collection(lambda _: Mock(length=100), tmp_path, wanted=1000, seconds=36).run(
+        [ring], ring.tick
+    )
 
     assert ring.now_s < 60

@@ -53,7 +53,9 @@ def test_an_agent_syncs_no_file_on_the_loop_that_carries_etcds_calls(
 
 
 @pytest.mark.parametrize("is_cut_off", [False, pytest.param(True, marks=known_issue("H3046"))])
-def test_a_replacement_waits_for_the_streams_of_a_gateway_that_reaches_only_the_workers(is_cut_off: bool) -> None:
+def test_a_replacement_waits_for_the_streams_of_a_gateway_that_reaches_only_the_workers(
+    is_cut_off: bool,
+) -> None:
     world = World(0, [2] * 4, needs(2, rings=1))
     gateway = world.gateways["g-2"]
     if is_cut_off:  # So its coordinator's lease in etcd has lapsed too.

@@ -1,11 +1,7 @@
 """Rings that change their split, and lose more by it than they must."""
 
-import shutil
-import threading
 from contextlib import closing
-from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -18,13 +14,11 @@ from relay.cluster.plan import Peer, Plan, StageSpec
 from relay.cluster.roster import Roster
 from relay.control.planner.footprint import LEAST_PAGES, DrafterMemory, Footprint
 from relay.coordinator.saved_plans import SavedPlans
-from relay.errors import UserError
 from relay.model.checkpoint import open_checkpoint
 from relay.options import ApiOptions, ComputeOptions, NodeOptions, ServingOptions
 from relay.ring.messages import Cost
 from relay.system.processes import LOOPBACK, PORT_BLOCKS, Ports
 from relay.system.terminal import Notes
-from relay.worker import prefetch
 from tests.known_issues.marks import known_issue
 from tests.simulator.load import cluster, job
 from tools.random_model import write_random_checkpoint
