@@ -673,3 +673,24 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended |  |
 | [H3212](h3212-retired-front-spoiled-every-total.md) | A front that was retired at the upgrade made `--strict` fail for every earlier day | mended |  |
 | [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |
+| [W3043](w3043-two-rate-limiters-for-a-tenant.md) | A tenant can get twice its limits after a cut link, a hung agent or a removal | **open** |  |
+| [S3024](s3024-revoked-keys-fill-the-room.md) | Callers with a revoked key get a good tenant refused | **open** |  |
+| [H3023](h3023-a-surge-stops-all-answers.md) | At three times its capacity a front answers nobody, and running JSON answers fail | **open** |  |
+| [H3025](h3025-clients-take-the-last-descriptor.md) | A front that is out of descriptors never finds its coordinator again | **open** |  |
+| [H3026](h3026-small-holders-shrank-a-share.md) | Other tenants' tiny replies made one of 0.6 MB too large | mended |  |
+| [T3027](t3027-a-status-comes-late.md) | A queued stream can wait 37 s for its status | **open** |  |
+| [H3044](h3044-an-agent-syncs-on-its-loop.md) | A slow disk on the only gateway still stops repairs | **open** |  |
+| [H3045](h3045-a-failed-start-ended-the-others.md) | An agent that could not restart one child ended the others | mended |  |
+| [H3046](h3046-a-replacement-misses-a-cut-off-gateway.md) | A replacement fails the streams of a gateway that is cut off from the others | **open** |  |
+| [D3048](d3048-a-replacement-asks-for-machines.md) | During a replacement on the only ring, the status tells operators to add machines | **open** |  |
+| [H3060](h3060-no-trunk-to-the-gateway.md) | Workers behind NAT can be lost to a gateway for good | **open** |  |
+| [H3061](h3061-no-link-opens-through-a-third-node.md) | No link opens through a third node for a worker that restarts, or past a small MTU | **open** |  |
+| [H3062](h3062-a-ring-waited-for-layers-out-of-reach.md) | A ring was given up for one that could not fetch its layers | mended |  |
+| [H3063](h3063-a-shrunken-ring-waits-for-company.md) | A ring that has shrunk to its gateway's machine never serves after a reboot | **open** |  |
+| [H3064](h3064-a-shrink-fails-a-stream-that-fits.md) | A shrink fails a queued request, or cuts the cache for a draft model that is not used | **open** |  |
+| [H3080](h3080-condas-python-lacked-a-name.md) | On conda's Python nothing was ever served | mended |  |
+| [H3081](h3081-a-gateway-took-its-own-port.md) | With a `--node-port` from 24000 on, a gateway could take its own port and never serve | mended |  |
+| [H3083](h3083-an-own-head-lowers-the-context.md) | A model's own head lowers its context, with no flag | **open** |  |
+| [T3084](t3084-sampling-outlasts-its-time.md) | `relay distill --url` overruns its time on a slow ring, and trains for one step | **open** |  |
+| [D3085](d3085-the-status-hides-why-a-drafter-is-unused.md) | The status does not say why a newly distilled drafter is passed over | **open** |  |
+| [H3260](h3260-a-stopping-stage-refuses-everyone.md) | SIGTERM to a stage with no spare refuses new requests for as long as one stream lasts | **open** |  |

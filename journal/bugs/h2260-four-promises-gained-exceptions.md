@@ -14,6 +14,8 @@ None gives a wrong token or a wrong bill.
 | P116: a limit holds within 1.3 times | A `resume` that is larger than the limit passes it in that minute, and is paid off later. | It may not be refused for its size, and its tokens count at once. |
 | P117: every POST leaves a record | A request that is shed has none. | It is refused before it is parsed, since a full front must do as little as it can. |
 
+An independent test of the core later found that P117 also misses a request that a front refuses while it has no coordinator. A report with no bill skips the `Outbox`, so it is not sent again.
+
 ## Fix
 
 None. P116 would hold if such a `resume` were read at the limit's pace, and P76 if the room were shared out by callers' open requests.
@@ -21,3 +23,4 @@ None. P116 would hold if such a `resume` were read at the limit's pace, and P76 
 ## Test
 
 The first three are expected to fail, in `test_truncation.py`, `test_shedding.py` and `test_tenant_limits.py` of `tests/gateway/`. The audit's `resumes` shows the first on the real programs, and `shedding` the second and the last.
+The refusal with no coordinator is expected to fail in `tests/known_issues/test_gateways.py`.

@@ -21,7 +21,7 @@ from relay.gateway import process_pool
 from relay.gateway.errors import ApiError
 from relay.gateway.protocol.messages import Keys
 from tests.known_issues.marks import known_issue
-from tests.known_issues.virtual import in_virtual_time, now_s
+from tests.support.virtual import in_virtual_time, now_s
 
 pytestmark = pytest.mark.untimed
 

@@ -11,8 +11,8 @@ from relay.transport.paths import switch, trunks
 from relay.transport.paths.trunks import FORWARDERS, Node, Pool, Trunks
 from relay.transport.tls import Holder
 from tests.known_issues.marks import known_issue
-from tests.known_issues.virtual import in_virtual_time
 from tests.simulator.load import cluster, job
+from tests.support.virtual import in_virtual_time
 
 pytestmark = pytest.mark.untimed
 

@@ -15,7 +15,7 @@ from relay.coordinator.keys import access
 from relay.transport.http_client import AsyncClient
 from relay.transport.tls import Credentials
 from tests.known_issues.marks import known_issue
-from tests.known_issues.virtual import in_virtual_time, now_s
+from tests.support.virtual import in_virtual_time, now_s
 
 pytestmark = pytest.mark.untimed
 

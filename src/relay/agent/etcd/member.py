@@ -130,12 +130,13 @@ class EtcdMember:
         """What the others are told follows from the same look, so our stamp is a promise that is kept."""
         roster, theirs, now_s = self._gossiper.roster, self._gossiper.etcd_states, time.monotonic()
         gateways = roster.current_gateways
-        has_disk = any(self._disk.glob("member/wal/*.wal"))
+        # A look can fail for want of descriptors, which must not end a member that runs.
+        has_disk = self._running is not None or any(self._disk.glob("member/wal/*.wal"))
         names, is_level = sorted({*gateways, self._name}), self._gossiper.is_level
         seen = Situation(names, theirs, roster.etcd_stamp, self._running, has_disk, is_level)
         step = self._rules.decide(seen, now_s)
         self._gossiper.etcd = self._rules.word(now_s)
-        self._gossiper.has_a_member = has_disk or self._running is not None
+        self._gossiper.has_a_member = has_disk
         return step
 
     async def _prepare(self, step: Step) -> list[str] | None:

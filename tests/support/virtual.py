@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Coroutine
+from contextlib import nullcontext
 from types import ModuleType, SimpleNamespace
 from typing import Any, TypeVar
 from unittest.mock import patch
@@ -20,8 +21,8 @@ def now_s() -> float:
 def in_virtual_time(story: Coroutine[Any, Any, Result], module: ModuleType | None = None) -> Result:
     """`module` reads that clock too. Tasks that outlast the story are cancelled."""
     process = Process(clock := Clock(), "me", "here")
-    time = SimpleNamespace(monotonic=process.loop.time)
-    with patch.dict(vars(module) if module else {}, time=time):
+    time = SimpleNamespace(monotonic=process.loop.time, time=process.loop.time)
+    with patch.object(module, "time", time) if module else nullcontext():
         task = process.loop.create_task(story)
         try:
             if not clock.run_until(task.done, LIMIT_S):
