@@ -694,3 +694,4 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T3084](t3084-sampling-outlasts-its-time.md) | `relay distill --url` overruns its time on a slow ring, and trains for one step | **open** |  |
 | [D3085](d3085-the-status-hides-why-a-drafter-is-unused.md) | The status does not say why a newly distilled drafter is passed over | **open** |  |
 | [H3260](h3260-a-stopping-stage-refuses-everyone.md) | SIGTERM to a stage with no spare refuses new requests for as long as one stream lasts | **open** |  |
+| [H3208](h3208-a-totals-memory-grows.md) | A total's memory grows with the requests that keep a row | open |  |
