@@ -1,6 +1,7 @@
 # Moving streams between coordinators
 
-**A front now moves streams only as fast as the next coordinator takes them, and a stream that was running goes before every new request.**
+**A front now moves streams only as fast as the next coordinator takes them, and a stream that was running goes before every new request, if the ring has pages to spare.**
+If it has none, the stream [still waits](bugs/h3295-carried-streams-wait-for-pages.md).
 Before, a lost coordinator's streams could silence the next one, wait behind a whole queue, or be refused for their tenant's share
 ([H3020](bugs/h3020-a-lost-coordinator-freezes-the-rest.md), [H3021](bugs/h3021-running-streams-queue-again.md), [H3022](bugs/h3022-a-full-share-fails-running-streams.md)).
 

@@ -479,7 +479,9 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
 | [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |
 | [H3020](h3020-a-lost-coordinator-freezes-the-rest.md) | One coordinator's crash or short pause froze every stream at every gateway | mended | yes |
-| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue | mended | yes |
+| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue, though the ring had pages to spare | mended | yes |
+| [H3295](h3295-carried-streams-wait-for-pages.md) | On a ring that is short of pages, streams that lost their coordinator wait behind the whole queue | open |  |
+| [H3296](h3296-preempted-streams-wait-for-pages.md) | With no fault, a preempted stream waits behind every other tenant's new request | open |  |
 | [H3022](h3022-a-full-share-fails-running-streams.md) | A lost gateway failed the running streams of a tenant that had a full share at the next | mended | yes |
 | [H3250](h3250-workers-that-share-a-core-stay-down.md) | Twelve workers that share one busy core can keep every ring down, with no fault | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |

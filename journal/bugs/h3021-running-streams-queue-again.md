@@ -1,6 +1,6 @@
 # H3021: Running streams that lost their coordinator waited behind the whole queue
 
-State: mended.
+State: mended. The fix holds where the ring has pages to spare. Where it has none, they still wait ([H3295](h3295-carried-streams-wait-for-pages.md)).
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The next coordinator queued a carried stream as it does a client's `resume`, whi
 
 ## Fix
 
-[A stream that was running has queues of its own](../moving-streams.md), which go first, and needs no free place. A prompt whose prefill had begun has its tenant's next turn at once.
+[A stream that was running has queues of its own](../moving-streams.md), which go first at the coordinator, and needs no free place. A prompt whose prefill had begun has its tenant's next turn at once.
 
 ## Test
 

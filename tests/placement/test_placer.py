@@ -4,7 +4,11 @@ import sys
 
 import pytest
 
+from relay.backend.interface import Sampling
 from relay.placement.admission import CARRIED_STREAMS
+from relay.placement.placer import MAX_RECORDS, MAX_RECORDS_IF_CARRIED
+from relay.placement.terms import NEW, Reason, Terms
+from relay.ring.messages import Job
 from tests.placement.events import Table
 
 TABLES = {
@@ -218,6 +222,24 @@ def test_no_new_request_starts_while_carried_streams_wait_for_the_rings_window()
         token a0
         wait 0.1    -> a{CARRIED_STREAMS} to 0, b1 to 0
     """)
+
+
+@pytest.mark.long
+@pytest.mark.untimed
+def test_carried_streams_have_room_that_new_requests_cannot_take_and_it_has_a_bound():
+    table = Table()
+    carried = Terms(queued_s=None, was_queued=True, is_accepted=True, was_running=True)
+
+    def failure_of(tenant: int, terms: Terms) -> Reason | None:
+        job = Job(str(tenant), (1,), 2, Sampling(0))
+        record, _ = table.placer.start(job, [1] * terms.was_running, table.now_s, terms)
+        return record.failure
+
+    assert not any(failure_of(tenant, NEW) for tenant in range(MAX_RECORDS))
+    assert failure_of(MAX_RECORDS, NEW) is Reason.FULL
+
+    assert {failure_of(tenant, carried) for tenant in range(MAX_RECORDS, MAX_RECORDS_IF_CARRIED)} == {None}
+    assert failure_of(MAX_RECORDS_IF_CARRIED, carried) is Reason.FULL
 
 
 def calls_for_a_second(waiting: int) -> int:
