@@ -39,6 +39,19 @@ Usage is what clients were told (P113), and only the front that holds their sock
 killed with a reply unsent, or that carried a stream from a lost coordinator ([S385](bugs/s385-a-front-can-misreport.md)). Likewise a coordinator cannot tell a job that is run again from one whose
 last coordinator was cut off, and a limit must not cut that one ([S386](bugs/s386-a-grant-can-be-used-again.md)). No check would protect a tenant in any case: the front has seen its key.
 
+## A record's ending in a power cut
+
+Whether a reply was `complete` or `disconnected` is known only once its last byte has left, and the power can go before the next write. To record `complete` sooner
+would be false of each client that hangs up just then. So the record stays `unfinished`, which is all that its gateway knew. P117 promises a record and not its
+ending: the record is written no later than the request's counts, which are synced before the reply ends ([L3003](bugs/l3003-usage-was-confirmed-before-its-sync.md)).
+A front on another machine could keep each ending until it is confirmed. That would cost a second sync for each request and change no bill, so we did not build it.
+
+## What 0.7 billed twice for a name with U+0000
+
+Such a request left both its line and its share of the sum ([W3010](bugs/w3010-nul-in-a-name-billed-twice.md)), but only with an old SQLite, and not in the copies that
+its coordinator sent from memory. A sound copy has the same two rows after two like requests, of which a crash kept the second from joining the sum. A folder does not say
+which it is, so a repair would take real usage from some. An upgrade must also leave totals as they were (P449), since they may have been billed.
+
 ## A flood of callers with no key
 
 Until its bytes have been read, a tenant's connection is like each of the flood's. Until a coordinator has judged it, so is a key that the front has not seen, from the flood's own address

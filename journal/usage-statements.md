@@ -16,6 +16,7 @@ A machine that could not be found was taken to have nothing, and each fix added 
 | A version for each usage log | What a whole total must reach, and that log's days |
 | The day of each removal | Where the doubt about that machine ends |
 | Each return on an old disk | Days that the lost disk may have had usage of |
+| Each front that ended with unsaved counts | Their days |
 
 Gaps are derived from these when a total is asked for. So if news of a restart arrives after a removal that seemed safe, the gap appears then.
 
@@ -40,7 +41,7 @@ Our first plan had a front say only when it began and ceased to hold counts. The
 
 ## What is left
 
-- A front that is killed loses the counts that it held, and no gap says so once it has restarted.
+- A front that is killed loses the counts that it held. A gap says so only of those that it had held for 3 s ([W3300](bugs/w3300-dropped-counts-left-no-gap.md)).
 - A gateway that goes back to a copy of its disk from the same life and day is noticed only if the copy lacks a version that the roster has.
 - A request that runs for over a day may be of a day before its machine's gap begins.
 - Machines that 0.7 removed by force left no statement, and make no gap.

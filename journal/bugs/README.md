@@ -674,3 +674,5 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H3212](h3212-retired-front-spoiled-every-total.md) | A front that was retired at the upgrade made `--strict` fail for every earlier day | mended |  |
 | [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |
 | [H3208](h3208-a-totals-memory-grows.md) | A total's memory grows with the requests that keep a row | open |  |
+| [W3300](w3300-dropped-counts-left-no-gap.md) | A front that ended with unsaved counts left no gap | mended |  |
+| [W3301](w3301-old-accounts-after-ctrl-c.md) | After Ctrl-C, an earlier copy of `accounts/` gave a total that was called whole | mended |  |

@@ -22,4 +22,4 @@ Three in `tests/agent/test_power_cuts.py`: of a coordinator, of a gateway's answ
 
 ## Cost
 
-The end of a reply waits for one sync, or two: on our test machine's disk one took 0.9 ms, and 7 ms at the 99th percentile of 200. On a lone gateway with a stalled disk it waits up to 3 s, as it did when writes stalled. A request's record is still not confirmed, so a cut just after the reply can leave it `unfinished`.
+The end of a reply waits for one sync, or two: on our test machine's disk one took 0.9 ms, and 7 ms at the 99th percentile of 200. On a lone gateway with a stalled disk it waits up to 3 s, as it did when writes stalled. A request's record is still not confirmed, so a cut just after the reply can [leave it `unfinished`](../limits.md#a-records-ending-in-a-power-cut).

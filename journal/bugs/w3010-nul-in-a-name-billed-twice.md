@@ -20,4 +20,4 @@ The names are bound as values. No other text of a client's is read out of JSON b
 
 ## Cost
 
-Lines that 0.7 left behind still count, since nothing tells them from those of requests that a crash cut short.
+Lines that 0.7 left behind still count, since [nothing tells them](../limits.md#what-07-billed-twice-for-a-name-with-u0000) from those of requests that a crash cut short.

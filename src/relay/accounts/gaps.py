@@ -16,6 +16,7 @@ from relay.cluster.roster import Roster, Statement, Written, next_stamp
 SILENT = "it does not answer, so what no other gateway has a copy of is missing until it is back"
 GIVEN_UP = "it left the cluster without handing over its latest usage"
 RESTORED = "it came back on an old copy of its disk, without having handed over its latest usage"
+DROPPED = "its front ended while it held counts that no gateway had saved"
 LACKING = "some that it had saved is on no gateway that answers"
 
 
@@ -60,10 +61,11 @@ def has_stopped(name: str, roster: Roster) -> bool:
 
 
 def given_up(roster: Roster) -> list[Gap]:
-    """For the machines that were removed, replaced or restored without saying that they had stopped."""
+    """For the machines that dropped counts, or were removed, replaced or restored with no last word."""
     succeeded = (roster.successors.keys() & roster.statements.keys()) - roster.current_gateways.keys()
     left_on = {name: day_of(roster.successors[name].stamp / 1000) for name in succeeded - roster.removed}
     gaps = [Gap(name, RESTORED, since=since, until=until) for name, since, until in sorted(roster.restored)]
+    gaps += [Gap(name, DROPPED, since=since, until=until) for name, since, until in sorted(roster.dropped)]
     for name, day in sorted((left_on | roster.removed_on).items()):
         if not has_stopped(name, roster):
             since = roster.statements.get(name, Statement()).since

@@ -90,7 +90,8 @@ class Agent:
         self._worker = Child("worker", group, machine.folder.logs, NODE_ENVIRONMENT)
         self._gateway = Child("gateway", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
         self._front = Child("front", group, machine.folder.logs, NODE_ENVIRONMENT, GATEWAY_GRACE_S)
-        self._pause, self._own_front = Pause([self._front, self._gateway]), OwnFront()
+        self._pause = Pause([self._front, self._gateway])
+        self._own_front = OwnFront(machine.folder.unsaved_days)
         self._poller = UpdatePoller(
             machine, self._follower, self._witness, self._printer, self._lag_s, self._pause, self._front_word
         )
@@ -137,7 +138,18 @@ class Agent:
         self._loop.set_exception_handler(report)
         self._loop.set_default_executor(ThreadPoolExecutor(MAX_THREADS))
         accounts = self.services.accounts.running(self._persist) if self.services else nullcontext()
-        async with accounts, asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
+        async with accounts:
+            await self._run_chores(on_listening)
+            if self.services:
+                await self.services.statements.state_last_versions()
+        self._has_ended = True
+        await self._poller.give_last_word(is_hurried=not self._drain.is_set())
+        if self._has_lost_usage:
+            raise UserError("this machine has stopped with usage that it could not save, as is said above")
+
+    async def _run_chores(self, on_listening: Callable[[], None]) -> None:
+        """Until it is told to stop, and its nodes have ended."""
+        async with asyncio.TaskGroup() as tasks, AsyncExitStack() as stack:
             if self.services:
                 chores = await self.services.begin(stack, self._persist, self._ask_to_pause)
                 gc.freeze()  # Or each full collection would walk every module while etcd's heartbeats wait.
@@ -162,10 +174,6 @@ class Agent:
             for chore in chores:
                 stack.callback(tasks.create_task(self._persist(chore)).cancel)
             await self._stop.wait()
-        self._has_ended = True
-        await self._poller.give_last_word(is_hurried=not self._drain.is_set())
-        if self._has_lost_usage:
-            raise UserError("this machine has stopped with usage that it could not save, as is said above")
 
     async def _persist(self, chore: Chore) -> None:
         """Whatever this machine runs out of, such as disk or descriptors, its nodes go on."""

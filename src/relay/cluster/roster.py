@@ -72,6 +72,9 @@ class Roster(Struct, frozen=True, omit_defaults=True):
     removed_on: dict[str, str] = {}  # The day on which each gateway or front was removed.
     # A gateway that came back on an old disk, and the first and last days that it may have lost usage of.
     restored: frozenset[tuple[str, str, str]] = frozenset()
+    dropped: frozenset[tuple[str, str, str]] = (
+        frozenset()
+    )  # Likewise, a front that ended with unsaved counts.
 
     def merge(self, other: "Roster") -> "Roster":
         return Roster(
@@ -92,6 +95,7 @@ class Roster(Struct, frozen=True, omit_defaults=True):
             usage_logs=greatest(self.usage_logs, other.usage_logs),
             removed_on=greatest(self.removed_on, other.removed_on),
             restored=self.restored | other.restored,
+            dropped=self.dropped | other.dropped,
         )
 
     def digest(self) -> bytes:

@@ -60,9 +60,12 @@ class Outbox:
     async def _keep_agent_told(self) -> None:
         """A total waits for this word, or names this front as a gap."""
         while True:
-            now_s = time.monotonic()
-            tell_of_held_usage(now_s - next(iter(self._since_s.values()), now_s))
+            self._tell_agent()
             await asyncio.sleep(TELL_EVERY_S)
+
+    def _tell_agent(self) -> None:
+        now_s = time.monotonic()
+        tell_of_held_usage(now_s - next(iter(self._since_s.values()), now_s))
 
     async def _keep_trying(self) -> None:
         """While coordinators fail, only one report at a time asks again."""
@@ -79,6 +82,7 @@ class Outbox:
         await asyncio.sleep(POLL_S)  # For requests that have just been cancelled.
         while self._unsaved and has_time():  # noqa: ASYNC110
             await asyncio.sleep(POLL_S)
+        self._tell_agent()  # Or what was saved just now would be taken for lost.
         if self._unsaved:
             lost = reduce(Counts.plus, (counts_in(each.line) for each, _ in self._unsaved.values()))
             log.error(USAGE_LOST, notice=f"No gateway has saved this front's last usage: {lost}.")

@@ -43,6 +43,7 @@ class StateFolder:
         self.files = path / FETCHED
         self.kv_cache = path / KV_CACHE
         self.logs = path / LOGS
+        self.unsaved_days = path / "unsaved-days.json"  # See `OwnFront`.
         self.encrypted_roster = path / "roster.sealed"  # On the machines of workers alone, as is the next.
         self.encrypted_keys = path / "keys.sealed"
         # The rest is on gateways' machines only.

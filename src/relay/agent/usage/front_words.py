@@ -20,6 +20,7 @@ from relay.accounts.totals import Gap
 from relay.agent.roster.gossip import Gossiper
 from relay.agent.usage.other_gateways import OtherGateways, call_each
 from relay.agent.usage.own_front import FrontWord
+from relay.cluster.roster import Roster
 from relay.gateway.errors import ApiError
 
 SAVING_S = 10.0  # For every front to save what it had when the question was asked, and to say so.
@@ -49,12 +50,22 @@ class FrontWords:
         if machine not in roster.fronts:
             return
         self._heard[machine] = time.monotonic(), word
+        self._note_dropped({machine: word})
         may_state = word.lag_s < SAVING_S or gaps.has_stopped(machine, roster)
         if may_state and gaps.is_statement_due(machine, roster, now_s, has_stopped=word.has_stopped):
             with suppress(OSError):  # It holds, and is saved later.
                 self._gossiper.merge(
                     gaps.statement_by(machine, roster, now_s, {}, has_stopped=word.has_stopped)
                 )
+
+    def note_own_dropped(self) -> None:
+        self._note_dropped({self._gossiper.name: self._own_word()})
+
+    def _note_dropped(self, words: Words) -> None:
+        dropped = frozenset((name, *days) for name, word in words.items() for days in word.dropped)
+        if dropped - self._gossiper.roster.dropped:
+            with suppress(OSError):  # It holds, and is saved later.
+                self._gossiper.merge(Roster(dropped=dropped))
 
     def known(self, to_stop: Collection[str]) -> Words:
         """Our own front's word, and the last of each that has called us. It also asks these to stop."""
@@ -104,7 +115,9 @@ class FrontWords:
             self._others.answering, lambda name: self._others.ask(name, "fronts", Words, to_stop)
         )
         every = (entry for words in (ours, *theirs.values()) for entry in words.items())
-        return dict(sorted(every, key=lambda entry: -entry[1].lag_s))
+        freshest = dict(sorted(every, key=lambda entry: -entry[1].lag_s))
+        self._note_dropped(freshest)  # A total does not wait for gossip to bring it.
+        return freshest
 
 
 def _gap_of(machine: str, word: FrontWord) -> Gap:

@@ -18,6 +18,7 @@ from relay.gateway.errors import ApiError
 
 LOOK_EVERY_S = 0.5
 TELLING_S = 20.0  # For another gateway to take our last statement.
+LAST_LOOK_S = 10.0  # For our accounts process to say what it has.
 LEVEL_LOOK_S = ASK_EVERY_S / 2  # So an old disk is noted before the first total has had the fronts' words.
 
 
@@ -42,6 +43,7 @@ class Statements:
         with suppress(OSError):  # It holds, and is saved later.
             gossiper.merge(gaps.note_of_an_old_disk(name, self._on_disk, gossiper.roster, time.time()))
         while True:
+            self._fronts.note_own_dropped()
             if gaps.is_statement_due(name, gossiper.roster, time.time(), has_stopped=self._has_stopped):
                 await self._state()
             await asyncio.sleep(LOOK_EVERY_S)
@@ -61,6 +63,12 @@ class Statements:
         while self._gossiper.answering and not self._is_roster_elsewhere and time.monotonic() < deadline_s:
             await self._gossiper.spread()
             await asyncio.sleep(LEVEL_LOOK_S)
+
+    async def state_last_versions(self) -> None:
+        """After any stop, for its own disk. So it will notice if an earlier `accounts/` is put back."""
+        if not self._has_stopped:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._state(), LAST_LOOK_S)
 
     @property
     def _is_roster_elsewhere(self) -> bool:
