@@ -18,7 +18,7 @@ Two other ways lost. A gap for every front that restarts with no last word needs
 
 ## Test
 
-`test_counts_that_a_front_held_as_it_was_killed_are_a_gap_once_it_is_back` in `tests/agent/test_usage_gaps.py`, and `tests/agent/test_own_front.py`.
+`test_counts_that_a_front_held_as_it_was_killed_are_a_gap_once_it_is_back` in `tests/agent/test_keeping_usage.py`, and `tests/agent/test_own_front.py`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Every stop ends with a statement of the versions. After Ctrl-C it is only saved 
 
 ## Test
 
-`test_accounts_that_are_older_than_a_stop_by_ctrl_c_are_a_gap` in `tests/agent/test_usage_gaps.py`.
+`test_accounts_that_are_older_than_a_stop_by_ctrl_c_are_a_gap` in `tests/agent/test_keeping_usage.py`.
 
 ## Cost
 
