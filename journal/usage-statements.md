@@ -43,5 +43,6 @@ Our first plan had a front say only when it began and ceased to hold counts. The
 
 - A front that is killed loses the counts that it held. A gap says so only of those that it had held for 3 s ([W3300](bugs/w3300-dropped-counts-left-no-gap.md)).
 - A gateway that goes back to a copy of its disk from the same life and day is noticed only if the copy lacks a version that the roster has.
+- One that is restored after Ctrl-C or a kill leaves a lasting gap, even if the others have all its usage. So the manual says to use SIGTERM.
 - A request that runs for over a day may be of a day before its machine's gap begins.
 - Machines that 0.7 removed by force left no statement, and make no gap.

@@ -70,10 +70,10 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L1460](l1460-long-hung-front-was-removed.md) | A front that had hung for ten seconds was removed without `--force` | mended | yes |
 | [L1500](l1500-one-force-removed-three-holders.md) | After one removal by force, the last copies of some usage were removed with no warning | mended |  |
 | [L1760](l1760-restarted-coordinator-forgot-a-hung-front.md) | A coordinator that restarted forgot a hung front | mended |  |
-| [L3000](l3000-cut-off-gateway-was-removed.md) | `relay remove` of a gateway that was cut off lost its usage in silence | mended |  |
-| [L3001](l3001-history-was-lost-before-it-was-copied.md) | Usage that was on no gateway that was left went unnamed | mended |  |
+| [L3000](l3000-cut-off-gateway-was-removed.md) | `relay remove` of a gateway that was cut off lost its usage in silence | mended | yes |
+| [L3001](l3001-history-was-lost-before-it-was-copied.md) | Usage that was on no gateway that was left went unnamed | mended | yes |
 | [L3002](l3002-restored-folder-was-not-synced.md) | A power cut soon after a restore emptied the state folder | mended |  |
-| [L3003](l3003-usage-was-confirmed-before-its-sync.md) | Usage was confirmed before it was synced | mended |  |
+| [L3003](l3003-usage-was-confirmed-before-its-sync.md) | Usage was confirmed before it was synced | mended | yes |
 | [L3004](l3004-old-accounts-on-a-full-disk.md) | Old accounts on a full disk started unconverted, and nothing was saved | mended |  |
 | [L3005](l3005-a-third-of-the-records.md) | A gateway kept a third of the records that it promised | mended |  |
 | [L3211](l3211-damage-on-a-full-disk-left-the-spare.md) | Accounts that were damaged on a full disk were not restored from their spare copy | mended |  |
@@ -256,8 +256,8 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W3013](w3013-a-stored-adapter-was-served-as-its-base.md) | A model with an adapter that 0.6 had stored was still served as its base | mended | yes |
 | [W3290](w3290-a-lost-gateway-left-an-adapters-base-in-service.md) | Without the gateway that was given it, an adapter's base was still served | a limit |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
-| [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended |  |
-| [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended |  |
+| [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended | yes |
+| [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended | yes |
 | [W3210](w3210-migrated-total-depended-on-order.md) | A total of 0.6's usage depended on the order in which its copies met | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
