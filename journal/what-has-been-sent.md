@@ -16,7 +16,7 @@ Independent tests turned each into a cut reply or a wrong bill: [W3007](bugs/w30
 
 | who asks | what it does |
 |---|---|
-| a close | Waits until nothing is unsent. Only two minutes of deafness cut that short. |
+| a close | Waits until nothing is unsent, and [the client has acknowledged it all](bugs/w3286-a-next-request-reset-a-reply.md). [So does a front's drain](bugs/w3287-a-drain-left-its-last-bytes-in-the-kernel.md). Only two minutes of deafness cut that short. |
 | the idle timer | Begins then. Uvicorn's second timer is gone. |
 | a stream's bill | Counts the tokens whose events have been sent, twice a second, also after the ring has finished. The ending is made, and settled, only once the backlog has left. So no ending is ever taken back, and the task that did so is gone. |
 | a whole reply's bill | Is settled before the last byte. A reply of up to 16 KiB is settled before its status, as it was. |

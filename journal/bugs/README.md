@@ -148,7 +148,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W301](w301-a-finished-answers-resume-counted-twice.md) | The resume of an answer that the gateway had finished counted twice | mended | yes |
 | [W302](w302-identical-streams-shared-a-bill.md) | Identical streams shared one bill, and a later hang-up was free | mended | yes |
 | [W303](w303-resumed-choices-counted-again.md) | Each resumed choice counted the request and its prompt again | mended | yes |
-| [W304](w304-a-retry-was-billed-twice.md) | A request that a proxy sent again was billed twice | mended |  |
+| [W304](w304-a-retry-was-billed-twice.md) | A request that a proxy sent again was billed twice | mended | yes |
 | [W305](w305-a-renamed-tenant-was-billed-twice.md) | Editing a key's tenant billed its open streams to both | mended |  |
 | [W306](w306-billed-for-what-was-never-sent.md) | Tokens that were never sent, and prompts that were never read, were billed | mended |  |
 | [W307](w307-two-users-shared-a-row.md) | Two users shared a row | mended |  |
@@ -244,19 +244,22 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
 | [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended |  |
-| [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended |  |
-| [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended |  |
+| [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended | yes |
+| [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended | yes |
 | [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended |  |
-| [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended |  |
+| [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended | yes |
 | [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
 | [W3220](w3220-an-echo-met-no-limit.md) | `echo` with `max_tokens: 0` was billed, but met no limit | mended |  |
+| [W3285](w3285-a-key-update-broke-a-lagging-reply.md) | A client's TLS key updates broke a reply that lagged | mended |  |
+| [W3286](w3286-a-next-request-reset-a-reply.md) | A pipelined request made the kernel drop a slow reader's last bytes | mended |  |
+| [W3287](w3287-a-drain-left-its-last-bytes-in-the-kernel.md) | After SIGTERM, a container's network took a slow reader's last bytes with it | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
 | [W3012](w3012-yarn-reached-layers-that-lack-it.md) | With YaRN, SmolLM3 and Gemma 3 were other models | mended |  |
 | [W3013](w3013-a-stored-adapter-was-served-as-its-base.md) | A model with an adapter that 0.6 had stored was still served as its base | mended |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
 | [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended |  |
-| [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended |  |
+| [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended | yes |
 | [W3210](w3210-migrated-total-depended-on-order.md) | A total of 0.6's usage depended on the order in which its copies met | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
@@ -361,7 +364,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | mended |  |
 | [H369](h369-three-small-breaches.md) | A failed reply lacked its log-probabilities, two tracebacks, and too many bytes of headers | mended |  |
 | [H376](h376-drain-beside-a-stopping-gateway.md) | `relay drain` took the last gateway that served, if the other had had SIGTERM | mended |  |
-| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that was still being read when its front had to exit had no ending | mended |  |
+| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that was still being read when its front had to exit had no ending | mended | yes |
 | [H414](h414-each-cell-convicts-alone.md) | One harmful job kills stages in several cells | **open** |  |
 | [H423](h423-slow-grammars-undid-each-other.md) | Two streams with slow grammars undid each other's work for ever | mended |  |
 | [H430](h430-overflow-blamed-on-the-worker.md) | A prompt on which the model overflowed ended its worker, four times | mended |  |
@@ -471,7 +474,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1743](h1743-first-fetch-found-no-gateway.md) | A worker could crash as it first fetched its layers | mended |  |
 | [H1761](h1761-resumes-kept-out-quiet-callers.md) | At a full front, one key's resumes kept out quiet callers, and a long resume was refused | mended |  |
 | [H1780](h1780-a-shrink-cut-a-long-stream.md) | A ring that shrank ended a long stream, though its machine was back in 15 s | mended |  |
-| [H3047](h3047-haproxy-fed-a-paused-front.md) | `deploy/haproxy.cfg` gave a paused front requests for a minute | mended |  |
+| [H3047](h3047-haproxy-fed-a-paused-front.md) | `deploy/haproxy.cfg` gave a paused front requests for a minute | mended | yes |
 | [H2102](h2102-long-gossip-never-arrived.md) | A gateway with a thin link and many keys could never catch up | mended |  |
 | [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
 | [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |

@@ -2,8 +2,10 @@
 
 import asyncio
 import os
+import shutil
 import socket
 import ssl
+import subprocess
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
@@ -18,6 +20,7 @@ from tools.certificates import issue
 pytestmark = pytest.mark.untimed
 
 REPLY = bytes(range(251)) * 4000
+UPDATES = 20
 
 
 @pytest.fixture(params=["plain", "tls"])
@@ -69,6 +72,49 @@ def test_closing_waits_for_the_last_byte(connected):
             assert await asyncio.to_thread(read_all, client) == REPLY
 
     uvloop.run(story())
+
+
+def test_a_client_that_sends_more_after_the_close_still_gets_the_last_byte(connected):
+    async def story() -> None:
+        async with connected() as (outlet, client):
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)  # Or it would grow to hold all.
+            outlet.write(REPLY)
+            outlet.close()
+            start = b""
+            while not outlet.is_clear.is_set():
+                start += await asyncio.to_thread(client.recv, 2**12)
+            await asyncio.to_thread(client.send, b"a next request")
+
+            assert start + await asyncio.to_thread(read_all, client) == REPLY
+
+    uvloop.run(story())
+
+
+@pytest.mark.skipif(not shutil.which("openssl"), reason="openssl is not installed")
+def test_a_key_update_waits_its_turn_behind_what_is_unsent(tmp_path):
+    site, context = issue(tmp_path, "site"), OutletContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(site.certificate, site.key)
+    writer = Writer()
+
+    async def story(listener: socket.socket, client: subprocess.Popen) -> None:
+        accepted, _ = await asyncio.to_thread(listener.accept)
+        loop = asyncio.get_running_loop()
+        transport, _ = await loop.connect_accepted_socket(lambda: writer, accepted, ssl=context)
+        (outlet := Outlet(transport, writer)).write(REPLY * UPDATES)
+        whole = 0
+        for _ in range(UPDATES):
+            os.write(client.stdin.fileno(), b"K\n")  # OpenSSL answers one as it reads the next.
+            whole += await asyncio.to_thread(client.stdout.read, len(REPLY)) == REPLY
+        outlet.abort()
+
+        assert whole == UPDATES
+
+    with socket.create_server((LOOPBACK, 0)) as listener:
+        limit_slow_readers(listener)
+        address = f"{LOOPBACK}:{listener.getsockname()[1]}"
+        command = ["openssl", "s_client", "-quiet", "-no_ign_eof", "-connect", address]
+        with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+            uvloop.run(story(listener, client))
 
 
 def test_what_it_counts_as_sent_arrives_though_the_rest_is_dropped(connected):

@@ -11,6 +11,7 @@ import httpx
 import pytest
 
 from relay.accounts.open_requests import AWAITED_S
+from relay.options import ApiOptions
 from relay.system.processes import wait_until
 from relay.transport.tls import trusting
 from tests.gateway.readings import TIMEOUT_S, Reading, metric, request
@@ -109,6 +110,17 @@ def test_a_whole_reply_that_a_killed_front_cuts_is_not_billed(served):
         with pytest.raises(httpx.TransportError):
             reply.read()
     assert served.billed_tokens() == 0
+
+
+def test_a_drain_waits_until_a_slow_reader_has_what_the_kernel_took(served):
+    """A container's network ends with its last process, and takes those bytes with it."""
+    front = served.gateway.child("front")
+    with served.http.stream("POST", "/v1/completions", json=request(max_tokens=50, **SCORED)) as reply:
+        front.terminate()
+
+        assert not wait_until(lambda: not front.is_running(), ApiOptions.shutdown_delay_s + 10)
+        assert json.loads(reply.read())["usage"]["completion_tokens"] == 50
+    served.machines.wait_until(lambda: not front.is_running())
 
 
 @pytest.mark.parametrize("stream", [False, True])

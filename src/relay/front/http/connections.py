@@ -49,6 +49,10 @@ class BoundedConnection(HttpToolsProtocol):
             return False
         return not cycle.response_complete or self.transport.get_write_buffer_size() > 0
 
+    def is_delivering(self, cycle: RequestResponseCycle | None) -> bool:
+        """Whether some has yet to reach the client. A container's network ends with its last process."""
+        return self.is_sending(cycle) or (cycle is self.cycle and self.transport.is_on_its_way())
+
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(Outlet(transport, self))
         self._await_head(IDLE_S)

@@ -8,11 +8,14 @@ What must always hold: closing loses no byte that was written, and neither does 
 """
 
 import asyncio
+import fcntl
 import os
 import socket
 import ssl
 import subprocess
+import termios
 import weakref
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -35,8 +38,23 @@ def limit_slow_readers(listener: socket.socket) -> None:
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
 
 
+class _Session(ssl.SSLObject):
+    ciphertext: ssl.MemoryBIO
+    outlet: Callable[[], "Outlet | None"] = staticmethod(lambda: None)  # A weak reference.
+
+    def read(self, *args: Any) -> Any:
+        """Reading makes records too, as in a key update. The transport would send them out of turn."""
+        try:
+            return super().read(*args)
+        finally:
+            if self.ciphertext.pending and (outlet := self.outlet()):
+                outlet.send(self.ciphertext.read())
+
+
 class OutletContext(ssl.SSLContext):
     """Its sessions have their `ciphertext`, so that an outlet can take it."""
+
+    sslobject_class = _Session
 
     def wrap_bio(self, incoming: ssl.MemoryBIO, outgoing: ssl.MemoryBIO, *args: Any, **named: Any) -> Any:
         session: Any = super().wrap_bio(incoming, outgoing, *args, **named)
@@ -51,6 +69,8 @@ class Outlet(asyncio.Transport):
         self._transport, self._loop = transport, asyncio.get_running_loop()
         self._protocol = weakref.proxy(protocol)  # It refers to us, and a cycle would wait for the collector.
         self._tls = transport.get_extra_info("ssl_object")
+        if self._tls:
+            self._tls.outlet = weakref.ref(self)
         self._descriptor: int = transport.get_extra_info("socket").fileno()  # Ours until it is closing.
         self._watched: int | None = (
             None  # A copy of that, since the loop lets only a transport watch its own.
@@ -77,6 +97,15 @@ class Outlet(asyncio.Transport):
         unreadable = TLS_RECORD_BYTES if self._tls and self._unsent else 0  # A part of a record is of no use.
         return len(self._unsent) + unreadable
 
+    def is_on_its_way(self) -> bool:
+        """Whether the kernel holds bytes that the client has yet to acknowledge."""
+        if self._transport.is_closing():
+            return False
+        try:
+            return any(fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(4)))
+        except OSError:  # This kernel does not say.
+            return False
+
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if self.is_closing() or not data:
             return
@@ -86,6 +115,12 @@ class Outlet(asyncio.Transport):
             except ssl.SSLError:
                 return self.abort()
             data = self._tls.ciphertext.read()
+        self.send(data)
+
+    def send(self, data: bytes | bytearray | memoryview) -> None:
+        """As it is, after all that waits."""
+        if self.is_closing():
+            return
         sent_bytes = 0 if self._unsent else self._give_to_kernel(data)
         if sent_bytes < len(data):
             self._unsent += data[sent_bytes:]
@@ -142,8 +177,17 @@ class Outlet(asyncio.Transport):
         else:
             self._stop_watching()
             if self._is_closing:
-                self._transport.close()
+                self._close_once_received()
         self._tell_protocol()
+
+    def _close_once_received(self) -> None:
+        """A closed socket drops what it still holds if the client sends anything, such as a next request."""
+        if not self._is_leaving and self.is_on_its_way():
+            with suppress(OSError), self.get_extra_info("socket").dup() as connection:
+                connection.shutdown(socket.SHUT_WR)  # It fails if the client has gone.
+                self._loop.call_later(RETRY_S, self._flush)
+                return
+        self._transport.close()
 
     def _tell_protocol(self) -> None:
         must_wait = bool(self._unsent) and not self._is_leaving
