@@ -115,11 +115,11 @@ def test_a_whole_reply_that_a_killed_front_cuts_is_not_billed(served):
 def test_a_drain_waits_until_a_slow_reader_has_what_the_kernel_took(served):
     """A container's network ends with its last process, and takes those bytes with it."""
     front = served.gateway.child("front")
-    with served.http.stream("POST", "/v1/completions", json=request(max_tokens=50, **SCORED)) as reply:
+    with served.http.stream("POST", "/v1/completions", json=request(max_tokens=90, **SCORED)) as reply:
         front.terminate()
 
         assert not wait_until(lambda: not front.is_running(), ApiOptions.shutdown_delay_s + 10)
-        assert json.loads(reply.read())["usage"]["completion_tokens"] == 50
+        assert json.loads(reply.read())["usage"]["completion_tokens"] == 90
     served.machines.wait_until(lambda: not front.is_running())
 
 
