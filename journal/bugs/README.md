@@ -175,8 +175,9 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W368](w368-llama-cpp-chunks-had-no-fingerprint.md) | Llama.cpp's streams had their fingerprint only at the end | mended |  |
 | [W390](w390-tokens-alone-on-a-new-cluster.md) | A new cluster goes on from another model's tokens | mended |  |
 | [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
-| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes was a call | mended |  |
-| [W3011](w3011-thought-ended-at-a-mention.md) | A thought that mentioned `</think>` ended there | mended |  |
+| [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes was a call | mended | yes |
+| [W3011](w3011-thought-ended-at-a-mention.md) | A thought that mentioned `</think>` ended there | mended | yes |
+| [W3281](w3281-quoted-key-tag-failed-a-call.md) | A GLM call failed if its value quoted `<arg_key>` | mended |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | a limit |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | mended |  |
 | [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | mended |  |
@@ -253,6 +254,14 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W3285](w3285-a-key-update-broke-a-lagging-reply.md) | A client's TLS key updates broke a reply that lagged | mended |  |
 | [W3286](w3286-a-next-request-reset-a-reply.md) | A pipelined request made the kernel drop a slow reader's last bytes | mended |  |
 | [W3287](w3287-a-drain-left-its-last-bytes-in-the-kernel.md) | After SIGTERM, a container's network took a slow reader's last bytes with it | mended |  |
+| [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended | yes |
+| [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended |  |
+| [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended |  |
+| [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended |  |
+| [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended |  |
+| [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
+| [W3220](w3220-an-echo-met-no-limit.md) | `echo` with `max_tokens: 0` was billed, but met no limit | mended |  |
+| [W3270](w3270-no-answer-after-a-result.md) | With thinking on, SmolLM3 gave no answer after a tool's result | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
 | [W3012](w3012-yarn-reached-layers-that-lack-it.md) | With YaRN, SmolLM3 and Gemma 3 were other models | mended | yes |
@@ -479,9 +488,9 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H2102](h2102-long-gossip-never-arrived.md) | A gateway with a thin link and many keys could never catch up | mended |  |
 | [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
 | [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |
-| [H3020](h3020-a-lost-coordinator-freezes-the-rest.md) | One coordinator's crash or short pause froze every stream at every gateway | mended |  |
-| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue | mended |  |
-| [H3022](h3022-a-full-share-fails-running-streams.md) | A lost gateway failed the running streams of a tenant that had a full share at the next | mended |  |
+| [H3020](h3020-a-lost-coordinator-freezes-the-rest.md) | One coordinator's crash or short pause froze every stream at every gateway | mended | yes |
+| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue | mended | yes |
+| [H3022](h3022-a-full-share-fails-running-streams.md) | A lost gateway failed the running streams of a tenant that had a full share at the next | mended | yes |
 | [H3250](h3250-workers-that-share-a-core-stay-down.md) | Twelve workers that share one busy core can keep every ring down, with no fault | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
 | [S2](s2-stranger-freezes-worker.md) | A stranger with no certificate froze any worker through its TCP port | mended | yes |
@@ -614,6 +623,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T782](t782-drafters-compared-on-one-sample.md) | A short run of `relay distill --url` took the name of a far better drafter | mended |  |
 | [T701](t701-silence-after-a-resumes-check.md) | A stream could be silent for 10 s after its resume had been checked | mended |  |
 | [T805](t805-blamed-partner-is-passed-over.md) | A partner with every page was passed over for 10 s after it had paused | mended | yes |
+| [T3082](t3082-first-result-rewrote-the-prompt.md) | With SmolLM3, the first tool result rewrote the whole prompt | mended |  |
 | [T846](t846-append-was-taken-for-a-cut-line.md) | A line that was appended to a keys file was taken for the end of a cut one | mended |  |
 | [T900](t900-chats-behind-their-own-tenant.md) | Chats can wait over 15 s behind their own tenant's large request | **open** |  |
 | [T901](t901-borrower-loses-its-turn.md) | A request that claimed lent pages can lose them within its 8 s | **open** |  |
@@ -665,17 +675,41 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [D971](d971-two-tests-needed-a-fifth-of-a-core.md) | Two tests of a helper's limits needed a fifth of a core | mended |  |
 | [D972](d972-two-tests-had-races.md) | Two tests had races | mended |  |
 | [D1723](d1723-traceback-as-an-agent-stops.md) | A busy gateway's agent could log an `InvalidStateError` as it stopped | mended |  |
-| [S3040](s3040-a-removal-had-one-road.md) | A removed front was still served by a gateway whose agent hung, or whose disk had no inodes | mended |  |
-| [S3041](s3041-a-removed-machine-stopped-repairs.md) | A removed machine could stop all repairs | mended |  |
-| [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended |  |
-| [H3200](h3200-ctrl-c-left-a-lock-held.md) | Ctrl-C could hang `relay up`, or go unheeded | mended |  |
-| [W3201](w3201-a-short-ring-cut-prompts-and-refused-for-good.md) | While a machine was away, prompts were cut shorter, and good requests got a final 400 | mended |  |
-| [S3202](s3202-revoking-a-tenant-missed-the-file.md) | Revoking a tenant's keys missed those that only the keys file had | mended |  |
-| [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended |  |
+| [S3040](s3040-a-removal-had-one-road.md) | A removed front was still served by a gateway whose agent hung, or whose disk had no inodes | mended | yes |
+| [S3041](s3041-a-removed-machine-stopped-repairs.md) | A removed machine could stop all repairs | mended | yes |
+| [S3042](s3042-a-witness-spoke-too-late.md) | With a long roster, a restored gateway took a revoked key beside a worker that knew | mended | yes |
+| [H3200](h3200-ctrl-c-left-a-lock-held.md) | Ctrl-C could hang `relay up`, or go unheeded | mended | yes |
+| [W3201](w3201-a-short-ring-cut-prompts-and-refused-for-good.md) | While a machine was away, prompts were cut shorter, and good requests got a final 400 | mended | yes |
+| [S3202](s3202-revoking-a-tenant-missed-the-file.md) | Revoking a tenant's keys missed those that only the keys file had | mended | yes |
+| [L3203](l3203-the-last-release-could-open-the-folder.md) | 0.7 could open a state folder that 0.8 had used | mended | yes |
 | [H3204](h3204-a-full-disk-froze-the-cells.md) | One gateway's full disk kept every cell from getting another gateway | mended |  |
 | [H3205](h3205-the-sound-cell-was-emptied.md) | Removing the first cell's dead machines stopped the sound cell | mended |  |
-| [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended |  |
+| [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended | yes |
 | [H3212](h3212-retired-front-spoiled-every-total.md) | A front that was retired at the upgrade made `--strict` fail for every earlier day | mended |  |
 | [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |
+| [W3043](w3043-two-rate-limiters-for-a-tenant.md) | A tenant can get twice its limits after a cut link, a hung agent or a removal | **open** |  |
+| [S3024](s3024-revoked-keys-fill-the-room.md) | Callers with a revoked key get a good tenant refused | **open** |  |
+| [H3023](h3023-a-surge-stops-all-answers.md) | At three times its capacity a front answers nobody, and running JSON answers fail | **open** |  |
+| [H3025](h3025-clients-take-the-last-descriptor.md) | A front that is out of descriptors never finds its coordinator again | **open** |  |
+| [H3026](h3026-small-holders-shrank-a-share.md) | Other tenants' tiny replies made one of 0.6 MB too large | mended |  |
+| [T3027](t3027-a-status-comes-late.md) | A queued stream can wait 37 s for its status | **open** |  |
+| [H3044](h3044-an-agent-syncs-on-its-loop.md) | A slow disk on the only gateway still stops repairs | **open** |  |
+| [H3045](h3045-a-failed-start-ended-the-others.md) | An agent that could not restart one child ended the others | mended |  |
+| [H3046](h3046-a-replacement-misses-a-cut-off-gateway.md) | A replacement fails the streams of a gateway that is cut off from the others | **open** |  |
+| [D3048](d3048-a-replacement-asks-for-machines.md) | During a replacement on the only ring, the status tells operators to add machines | **open** |  |
+| [H3060](h3060-no-trunk-to-the-gateway.md) | Workers behind NAT can be lost to a gateway for good | **open** |  |
+| [H3061](h3061-no-link-opens-through-a-third-node.md) | No link opens through a third node for a worker that restarts, or past a small MTU | **open** |  |
+| [H3062](h3062-a-ring-waited-for-layers-out-of-reach.md) | A ring was given up for one that could not fetch its layers | mended |  |
+| [H3063](h3063-a-shrunken-ring-waits-for-company.md) | A ring that has shrunk to its gateway's machine never serves after a reboot | **open** |  |
+| [H3064](h3064-a-shrink-fails-a-stream-that-fits.md) | A shrink fails a queued request, or cuts the cache for a draft model that is not used | **open** |  |
+| [H3080](h3080-condas-python-lacked-a-name.md) | On conda's Python nothing was ever served | mended |  |
+| [H3081](h3081-a-gateway-took-its-own-port.md) | With a `--node-port` from 24000 on, a gateway could take its own port and never serve | mended |  |
+| [H3083](h3083-an-own-head-lowers-the-context.md) | A model's own head lowers its context, with no flag | **open** |  |
+| [T3084](t3084-sampling-outlasts-its-time.md) | `relay distill --url` overruns its time on a slow ring, and trains for one step | **open** |  |
+| [D3085](d3085-the-status-hides-why-a-drafter-is-unused.md) | The status does not say why a newly distilled drafter is passed over | **open** |  |
+| [H3260](h3260-a-stopping-stage-refuses-everyone.md) | SIGTERM to a stage with no spare refuses new requests for as long as one stream lasts | **open** |  |
+| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended | yes |
 | [H3208](h3208-a-totals-memory-grows.md) | A total's memory grows with the requests that keep a row | open |  |
+| [S3275](s3275-a-witness-called-dead-gateways-first.md) | A restored gateway took a revoked key while a worker that knew was calling dead gateways | mended |  |
+| [T3276](t3276-every-revocation-read-the-keys-file.md) | Every revocation first parsed the whole keys file | mended |  |
 | [H3291](h3291-a-silent-hub-kept-a-sound-model-refused.md) | A sound model was refused at an upgrade while the Hub was silent, and stayed so | a limit |  |
