@@ -32,3 +32,16 @@ Its last failure in CI was `test_one_copy`, with `Directory not empty`: the race
 - **Pin each cluster to its own cores.** A cluster of seven gateways needs more than its share of 2.5 as it starts, and can now borrow them.
 - **Give test clusters fewer threads.** That changes the workload of fault tests, for a gain that is a guess.
 - **Hold back the untimed lane inside one run of pytest.** xdist starts a process's test only once it knows the next, so an idle process cannot wait.
+
+## Every failure on the way
+
+The first whole run, at `4ec4ce96`, shared its 32 cores with eight other jobs. The quick tests passed. Of 1,192 tests of real processes six failed, all begun while the load was about 190.
+
+| test | what it met | cause |
+|---|---|---|
+| `test_keys_guard_every_route_but_health`, `test_every_option_is_exact_across_a_stage_kill` | A 503, and streams that ended `stalled` | Starved nodes: the logs show lapsed leases, and workers given up (T569, H3250) |
+| `test_a_prompts_logprobs_are_those_that_its_tokens_had_as_output`, `test_a_reader_that_takes_nothing_holds_up_nobody_and_loses_nothing` | No answer in 120 s | The same. The ring made 4 tokens a second |
+| `test_its_certificate_opens_nothing_of_workers_etcd_or_the_roster_even_once_renewed` | "etcd does not answer" | The same, by that message |
+| `test_a_resume_is_billed_by_itself_as_its_usage_says` | The bills were right, but a line never joined its sum | Inferred: a false alarm moved a report to a second coordinator, after which a line stays by design. Its logs were lost |
+
+None of these tests was changed. Two earlier failures of the quick tests were plain mistakes in new code: a missing `omit_defaults`, and an import of a deleted function.

@@ -244,7 +244,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended | yes |
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
-| [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended |  |
+| [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended | yes |
 | [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended | yes |
 | [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended | yes |
 | [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended | yes |
@@ -254,13 +254,6 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W3285](w3285-a-key-update-broke-a-lagging-reply.md) | A client's TLS key updates broke a reply that lagged | mended |  |
 | [W3286](w3286-a-next-request-reset-a-reply.md) | A pipelined request made the kernel drop a slow reader's last bytes | mended |  |
 | [W3287](w3287-a-drain-left-its-last-bytes-in-the-kernel.md) | After SIGTERM, a container's network took a slow reader's last bytes with it | mended |  |
-| [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended | yes |
-| [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended |  |
-| [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended |  |
-| [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended |  |
-| [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended |  |
-| [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
-| [W3220](w3220-an-echo-met-no-limit.md) | `echo` with `max_tokens: 0` was billed, but met no limit | mended |  |
 | [W3270](w3270-no-answer-after-a-result.md) | With thinking on, SmolLM3 gave no answer after a tool's result | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
@@ -269,7 +262,6 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W3290](w3290-a-lost-gateway-left-an-adapters-base-in-service.md) | Without the gateway that was given it, an adapter's base was still served | a limit |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
 | [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended | yes |
-| [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended |  |
 | [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended | yes |
 | [W3210](w3210-migrated-total-depended-on-order.md) | A total of 0.6's usage depended on the order in which its copies met | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
@@ -689,7 +681,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H3205](h3205-the-sound-cell-was-emptied.md) | Removing the first cell's dead machines stopped the sound cell | mended |  |
 | [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended | yes |
 | [H3212](h3212-retired-front-spoiled-every-total.md) | A front that was retired at the upgrade made `--strict` fail for every earlier day | mended |  |
-| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |
+| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended | yes |
 | [W3043](w3043-two-rate-limiters-for-a-tenant.md) | A tenant can get twice its limits after a cut link, a hung agent or a removal | **open** |  |
 | [S3024](s3024-revoked-keys-fill-the-room.md) | Callers with a revoked key get a good tenant refused | **open** |  |
 | [H3023](h3023-a-surge-stops-all-answers.md) | At three times its capacity a front answers nobody, and running JSON answers fail | **open** |  |
@@ -711,7 +703,6 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [T3084](t3084-sampling-outlasts-its-time.md) | `relay distill --url` overruns its time on a slow ring, and trains for one step | **open** |  |
 | [D3085](d3085-the-status-hides-why-a-drafter-is-unused.md) | The status does not say why a newly distilled drafter is passed over | **open** |  |
 | [H3260](h3260-a-stopping-stage-refuses-everyone.md) | SIGTERM to a stage with no spare refuses new requests for as long as one stream lasts | **open** |  |
-| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended | yes |
 | [H3208](h3208-a-totals-memory-grows.md) | A total's memory grows with the requests that keep a row | open |  |
 | [W3300](w3300-dropped-counts-left-no-gap.md) | A front that ended with unsaved counts left no gap | mended |  |
 | [W3301](w3301-old-accounts-after-ctrl-c.md) | After Ctrl-C, an earlier copy of `accounts/` gave a total that was called whole | mended |  |

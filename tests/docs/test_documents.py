@@ -119,9 +119,9 @@ def test_the_index_has_each_bugs_own_state_and_just_the_open_ones_are_expected_t
     rows = re.findall(r"^\| \[(\w+)\]\((.+?)\) \|.*\| \**(.+?)\** \|[^|]*\|$", index, re.MULTILINE)
     tests = "".join(path.read_text() for path in ROOT.glob("tests/*/test_*.py"))
 
-    assert {file: state for _, file, state in rows} == {
-        bug.name: state_of(bug) for bug in BUGS if bug.name != "README.md"
-    }
+    assert sorted((file, state) for _, file, state in rows) == [
+        (bug.name, state_of(bug)) for bug in BUGS if bug.name != "README.md"
+    ]
     assert {name for name, _, state in rows if state in UNMENDED} == set(
         re.findall(r'known_issue\(\s*"([A-Z]\d+)', tests)
     ) | {figure.bug for figure in FIGURES}
