@@ -32,7 +32,8 @@ Our first guess was that only opening tags mattered. A value in GLM's format end
 
 ## What is left
 
-See [the limits](limits.md#a-quoted-call).
+See [the limits](limits.md#a-quoted-call). We had not foreseen that a model also copies the spelling into calls that it means ([W3280](bugs/w3280-calls-as-text-are-copied.md)).
+A value that quotes a whole call can still fail ([W3282](bugs/w3282-a-value-that-quotes-a-call.md)).
 
 ## On a trained model
 

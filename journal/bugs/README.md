@@ -177,7 +177,9 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W391](w391-tokens-alone-on-a-smaller-cluster.md) | A chat that is resumed by its tokens alone on a smaller cluster ends `length` early | mended |  |
 | [W420](w420-quoted-call-is-a-call.md) | A whole call that an answer quotes was a call | mended | yes |
 | [W3011](w3011-thought-ended-at-a-mention.md) | A thought that mentioned `</think>` ended there | mended | yes |
+| [W3280](w3280-calls-as-text-are-copied.md) | A model that is shown calls as text writes its own as text | partly mended |  |
 | [W3281](w3281-quoted-key-tag-failed-a-call.md) | A GLM call failed if its value quoted `<arg_key>` | mended |  |
+| [W3282](w3282-a-value-that-quotes-a-call.md) | A call fails if its value, or the prose after it, quotes the format | open |  |
 | [W421](w421-untyped-value-in-tags.md) | In the formats with tags, a value with no type may change its type | a limit |  |
 | [W422](w422-guidance-replaces-a-value.md) | Guidance replaces a value that the schema does not allow, and does not say so | mended |  |
 | [W424](w424-early-gguf-is-known-by-its-sizes.md) | An early GGUF file gets DeepSeek's or Kimi's values for fields that it lacks | mended |  |

@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from itertools import accumulate, pairwise, takewhile
 from typing import NamedTuple
@@ -11,12 +11,13 @@ import pydantic_core
 
 from relay.front.body.bodies import Conversation, Function, JsonObject, Message, Thinking, ToolCall
 from relay.front.prompt.authorship import joined, plain
-from relay.front.prompt.chat_template import Turn
+from relay.front.prompt.calls_as_text import with_calls_read
+from relay.front.prompt.chat_template import ChatTemplate, Turn
 from relay.front.prompt.rewording import fit, in_own_style
 from relay.front.prompt.served_model import ServedModel
 from relay.front.tools.checks import refuse_repeats
 from relay.gateway.errors import bad_field
-from relay.grammar.calls.formats import END_THINK, OPENED, THINK, THOUGHTS, CallFormat, Reasoning
+from relay.grammar.calls.formats import END_THINK, MARKS, OPENED, THINK, THOUGHTS, CallFormat, Reasoning
 
 _CUT_HERE = "\ufdd2\ufdd2 "  # Noncharacters, and a space to show whether the template trims messages.
 _HIDDEN = "\ufdd3"  # Inside a tag, so that a template does not find it.
@@ -41,7 +42,7 @@ def render(chat: Conversation, model: ServedModel, tenant: str | None = None) ->
             f"'{model.name}' has no chat template; use /v1/completions, or serve it with --chat-template"
         )
         raise bad_field("messages", problem)
-    turns = in_own_style([_turn(message) for message in chat.messages], template)
+    turns = in_own_style([*map(_turn, _messages(chat, template, model))], template)
     tools = [*map(_described, chat.offered)]
     variables = _variables(chat)
     if template.call_format is CallFormat.HARMONY and variables.get("reasoning_effort") == "none":
@@ -61,6 +62,14 @@ def render(chat: Conversation, model: ServedModel, tenant: str | None = None) ->
     opening = _opening_tokens(chat.messages, text, tokens, model)
     before_forced: Reasoning = "none" if is_spared else reasoning
     return Rendered(tokens, reasoning, before_forced, wording.call_format, opening, wording.hides_names)
+
+
+def _messages(chat: Conversation, template: ChatTemplate, model: ServedModel) -> Iterable[Message]:
+    """Where a call's tag has no token, text that spells it is as good as a call."""
+    form = template.call_format or CallFormat.TAGGED_JSON
+    if chat.offered and any(tag in model.tags.values() for tag in MARKS[form].opening[:1]):
+        return with_calls_read(chat.messages, chat.offered, form, template.reasoning)
+    return chat.messages
 
 
 def _opening_tokens(messages: Sequence[Message], text: str, tokens: list[int], model: ServedModel) -> int:
