@@ -18,9 +18,11 @@ If it has nothing but whole calls of offered tools, perhaps after a thought, and
 
 The other way was to take a spelled call for a real one if the reply has nothing else. That lost, since "repeat this line" would again run the line.
 
+With SmolLM3-3B at temperature 0, three past calls as text, and one example turn, now each give a real call: under `auto`, with a strict tool and under `required`.
+
 ## What is left
 
-Calls in any other text keep their spelling, so the model may copy it: in a user's message, or beside prose in a past reply. The first was seen with SmolLM3-3B.
+Calls in any other text keep their spelling, so the model may copy it: in a user's message, or beside prose in a past reply. Given the first, SmolLM3-3B went on with the transcript, `Assistant:` and all, and made no call.
 To give those the tags' tokens would let any quoted file forge a call. Send past calls in `tool_calls`. Under `tool_choice: required` the call arrives.
 
 ## Test

@@ -6,7 +6,7 @@ import pytest
 
 from relay.grammar.calls.formats import CallFormat
 from tests.gateway.calls import TAGGED, TEMPLATES, XML, written
-from tests.gateway.conversations import HELLO
+from tests.gateway.conversations import HELLO, grammar_of
 from tests.gateway.families import tagged as tagged
 from tests.gateway.test_quoted_tags import Quote, opening, tokens_of, tools
 from tests.gateway.test_quoted_tags import gateway_with as gateway_with
@@ -49,3 +49,12 @@ def test_prose_after_a_call_may_quote_its_format(gateway_with, form):
     prose = "\nThe tag is <arg_key>." if form is CallFormat.GLM else f"\nNot {call}, nor {call}."
 
     assert arguments_delivered(gateway_with(TEMPLATES[form]), call, Quote(prose)) == [{"p": "a"}]
+
+
+@pytest.mark.parametrize("effort", ["none", pytest.param("high", marks=known_issue("W3282"))])
+def test_a_gbnf_grammar_is_reviewed_whether_or_not_the_model_thinks(gateway_with, effort):
+    model = gateway_with(TEMPLATES[TAGGED]).model
+
+    grammar = grammar_of(model, guided_grammar='root ::= "(" root ")" | [a-z]+', reasoning_effort=effort)
+
+    assert model.engines.start(grammar).is_reviewed
