@@ -70,10 +70,10 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [L1460](l1460-long-hung-front-was-removed.md) | A front that had hung for ten seconds was removed without `--force` | mended | yes |
 | [L1500](l1500-one-force-removed-three-holders.md) | After one removal by force, the last copies of some usage were removed with no warning | mended |  |
 | [L1760](l1760-restarted-coordinator-forgot-a-hung-front.md) | A coordinator that restarted forgot a hung front | mended |  |
-| [L3000](l3000-cut-off-gateway-was-removed.md) | `relay remove` of a gateway that was cut off lost its usage in silence | mended |  |
-| [L3001](l3001-history-was-lost-before-it-was-copied.md) | Usage that was on no gateway that was left went unnamed | mended |  |
+| [L3000](l3000-cut-off-gateway-was-removed.md) | `relay remove` of a gateway that was cut off lost its usage in silence | mended | yes |
+| [L3001](l3001-history-was-lost-before-it-was-copied.md) | Usage that was on no gateway that was left went unnamed | mended | yes |
 | [L3002](l3002-restored-folder-was-not-synced.md) | A power cut soon after a restore emptied the state folder | mended |  |
-| [L3003](l3003-usage-was-confirmed-before-its-sync.md) | Usage was confirmed before it was synced | mended |  |
+| [L3003](l3003-usage-was-confirmed-before-its-sync.md) | Usage was confirmed before it was synced | mended | yes |
 | [L3004](l3004-old-accounts-on-a-full-disk.md) | Old accounts on a full disk started unconverted, and nothing was saved | mended |  |
 | [L3005](l3005-a-third-of-the-records.md) | A gateway kept a third of the records that it promised | mended |  |
 | [L3211](l3211-damage-on-a-full-disk-left-the-spare.md) | Accounts that were damaged on a full disk were not restored from their spare copy | mended |  |
@@ -148,7 +148,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W301](w301-a-finished-answers-resume-counted-twice.md) | The resume of an answer that the gateway had finished counted twice | mended | yes |
 | [W302](w302-identical-streams-shared-a-bill.md) | Identical streams shared one bill, and a later hang-up was free | mended | yes |
 | [W303](w303-resumed-choices-counted-again.md) | Each resumed choice counted the request and its prompt again | mended | yes |
-| [W304](w304-a-retry-was-billed-twice.md) | A request that a proxy sent again was billed twice | mended |  |
+| [W304](w304-a-retry-was-billed-twice.md) | A request that a proxy sent again was billed twice | mended | yes |
 | [W305](w305-a-renamed-tenant-was-billed-twice.md) | Editing a key's tenant billed its open streams to both | mended |  |
 | [W306](w306-billed-for-what-was-never-sent.md) | Tokens that were never sent, and prompts that were never read, were billed | mended |  |
 | [W307](w307-two-users-shared-a-row.md) | Two users shared a row | mended |  |
@@ -246,6 +246,16 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W1080](w1080-other-slips-change-values.md) | Other slips in JSON still drop or invent values | mended | yes |
 | [W1090](w1090-slips-that-look-like-an-ending.md) | A slip that looks like an ending still drops or invents values | mended |  |
 | [W1400](w1400-adapter-was-ignored.md) | A folder with a LoRA adapter was served as its base model | mended |  |
+| [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended |  |
+| [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended | yes |
+| [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended | yes |
+| [W3009](w3009-killed-front-billed-a-backlog.md) | A killed front billed a slow reader for its whole answer | mended | yes |
+| [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended | yes |
+| [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
+| [W3220](w3220-an-echo-met-no-limit.md) | `echo` with `max_tokens: 0` was billed, but met no limit | mended | yes |
+| [W3285](w3285-a-key-update-broke-a-lagging-reply.md) | A client's TLS key updates broke a reply that lagged | mended |  |
+| [W3286](w3286-a-next-request-reset-a-reply.md) | A pipelined request made the kernel drop a slow reader's last bytes | mended |  |
+| [W3287](w3287-a-drain-left-its-last-bytes-in-the-kernel.md) | After SIGTERM, a container's network took a slow reader's last bytes with it | mended |  |
 | [W1700](w1700-an-8-bit-cache-was-advised-for-biased-keys.md) | Start-up advised an 8-bit KV cache for models that it may spoil | mended | yes |
 | [W3007](w3007-https-cut-a-slow-reader.md) | Over HTTPS, a slow reader's reply was cut with no error | mended |  |
 | [W3008](w3008-ctrl-c-cut-a-lagging-stream.md) | Ctrl-C cut a lagging stream with no ending | mended |  |
@@ -260,8 +270,9 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W3013](w3013-a-stored-adapter-was-served-as-its-base.md) | A model with an adapter that 0.6 had stored was still served as its base | mended | yes |
 | [W3290](w3290-a-lost-gateway-left-an-adapters-base-in-service.md) | Without the gateway that was given it, an adapter's base was still served | a limit |  |
 | [W2301](w2301-a-trial-shape-was-kept-as-the-usual-tile.md) | An experiment could leave a tile of another shape where a server would load it | mended |  |
+| [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended | yes |
 | [W3006](w3006-short-total-beside-a-front.md) | A total was called whole while a front held counts | mended |  |
-| [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended |  |
+| [W3010](w3010-nul-in-a-name-billed-twice.md) | A `user` with U+0000 was billed twice | mended | yes |
 | [W3210](w3210-migrated-total-depended-on-order.md) | A total of 0.6's usage depended on the order in which its copies met | mended |  |
 | [H1](h1-large-request-starves.md) | A large request got no token and no error for as long as smaller ones kept coming | mended | yes |
 | [H2](h2-unequal-machines.md) | With unequal machines a ring never formed, or never healed | mended | yes |
@@ -366,7 +377,7 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H365](h365-a-word-that-is-always-a-control-token.md) | A message with a word that is always a control token gets a 400 | mended |  |
 | [H369](h369-three-small-breaches.md) | A failed reply lacked its log-probabilities, two tracebacks, and too many bytes of headers | mended |  |
 | [H376](h376-drain-beside-a-stopping-gateway.md) | `relay drain` took the last gateway that served, if the other had had SIGTERM | mended |  |
-| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that was still being read when its front had to exit had no ending | mended |  |
+| [H392](h392-unread-whole-reply-is-cut.md) | A whole reply that was still being read when its front had to exit had no ending | mended | yes |
 | [H414](h414-each-cell-convicts-alone.md) | One harmful job kills stages in several cells | **open** |  |
 | [H423](h423-slow-grammars-undid-each-other.md) | Two streams with slow grammars undid each other's work for ever | mended |  |
 | [H430](h430-overflow-blamed-on-the-worker.md) | A prompt on which the model overflowed ended its worker, four times | mended |  |
@@ -476,12 +487,14 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H1743](h1743-first-fetch-found-no-gateway.md) | A worker could crash as it first fetched its layers | mended |  |
 | [H1761](h1761-resumes-kept-out-quiet-callers.md) | At a full front, one key's resumes kept out quiet callers, and a long resume was refused | mended |  |
 | [H1780](h1780-a-shrink-cut-a-long-stream.md) | A ring that shrank ended a long stream, though its machine was back in 15 s | mended |  |
-| [H3047](h3047-haproxy-fed-a-paused-front.md) | `deploy/haproxy.cfg` gave a paused front requests for a minute | mended |  |
+| [H3047](h3047-haproxy-fed-a-paused-front.md) | `deploy/haproxy.cfg` gave a paused front requests for a minute | mended | yes |
 | [H2102](h2102-long-gossip-never-arrived.md) | A gateway with a thin link and many keys could never catch up | mended |  |
 | [H2260](h2260-four-promises-gained-exceptions.md) | Four promises gained exceptions in 0.7 | **open** |  |
 | [H2300](h2300-a-second-ctrl-c-hung-relay-up.md) | A second Ctrl-C left `relay up` hanging, with its workers alive | mended |  |
 | [H3020](h3020-a-lost-coordinator-freezes-the-rest.md) | One coordinator's crash or short pause froze every stream at every gateway | mended | yes |
-| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue | mended | yes |
+| [H3021](h3021-running-streams-queue-again.md) | Running streams that lost their coordinator waited behind the whole queue, though the ring had pages to spare | mended | yes |
+| [H3295](h3295-carried-streams-wait-for-pages.md) | On a ring that is short of pages, streams that lost their coordinator wait behind the whole queue | open |  |
+| [H3296](h3296-preempted-streams-wait-for-pages.md) | With no fault, a preempted stream waits behind every other tenant's new request | open |  |
 | [H3022](h3022-a-full-share-fails-running-streams.md) | A lost gateway failed the running streams of a tenant that had a full share at the next | mended | yes |
 | [H3250](h3250-workers-that-share-a-core-stay-down.md) | Twelve workers that share one busy core can keep every ring down, with no fault | **open** |  |
 | [S1](s1-imports-from-the-current-folder.md) | `relay serve .` ran Python files from the model's folder | mended | yes |
@@ -678,8 +691,32 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [H3205](h3205-the-sound-cell-was-emptied.md) | Removing the first cell's dead machines stopped the sound cell | mended |  |
 | [H3206](h3206-the-last-serving-gateway-was-removed.md) | A removal took out the last gateway that served | mended | yes |
 | [H3212](h3212-retired-front-spoiled-every-total.md) | A front that was retired at the upgrade made `--strict` fail for every earlier day | mended |  |
+| [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended |  |
+| [W3043](w3043-two-rate-limiters-for-a-tenant.md) | A tenant can get twice its limits after a cut link, a hung agent or a removal | **open** |  |
+| [S3024](s3024-revoked-keys-fill-the-room.md) | Callers with a revoked key get a good tenant refused | **open** |  |
+| [H3023](h3023-a-surge-stops-all-answers.md) | At three times its capacity a front answers nobody, and running JSON answers fail | **open** |  |
+| [H3025](h3025-clients-take-the-last-descriptor.md) | A front that is out of descriptors never finds its coordinator again | **open** |  |
+| [H3026](h3026-small-holders-shrank-a-share.md) | Other tenants' tiny replies made one of 0.6 MB too large | mended |  |
+| [T3027](t3027-a-status-comes-late.md) | A queued stream can wait 37 s for its status | **open** |  |
+| [H3044](h3044-an-agent-syncs-on-its-loop.md) | A slow disk on the only gateway still stops repairs | **open** |  |
+| [H3045](h3045-a-failed-start-ended-the-others.md) | An agent that could not restart one child ended the others | mended |  |
+| [H3046](h3046-a-replacement-misses-a-cut-off-gateway.md) | A replacement fails the streams of a gateway that is cut off from the others | **open** |  |
+| [D3048](d3048-a-replacement-asks-for-machines.md) | During a replacement on the only ring, the status tells operators to add machines | **open** |  |
+| [H3060](h3060-no-trunk-to-the-gateway.md) | Workers behind NAT can be lost to a gateway for good | **open** |  |
+| [H3061](h3061-no-link-opens-through-a-third-node.md) | No link opens through a third node for a worker that restarts, or past a small MTU | **open** |  |
+| [H3062](h3062-a-ring-waited-for-layers-out-of-reach.md) | A ring was given up for one that could not fetch its layers | mended |  |
+| [H3063](h3063-a-shrunken-ring-waits-for-company.md) | A ring that has shrunk to its gateway's machine never serves after a reboot | **open** |  |
+| [H3064](h3064-a-shrink-fails-a-stream-that-fits.md) | A shrink fails a queued request, or cuts the cache for a draft model that is not used | **open** |  |
+| [H3080](h3080-condas-python-lacked-a-name.md) | On conda's Python nothing was ever served | mended |  |
+| [H3081](h3081-a-gateway-took-its-own-port.md) | With a `--node-port` from 24000 on, a gateway could take its own port and never serve | mended |  |
+| [H3083](h3083-an-own-head-lowers-the-context.md) | A model's own head lowers its context, with no flag | **open** |  |
+| [T3084](t3084-sampling-outlasts-its-time.md) | `relay distill --url` overruns its time on a slow ring, and trains for one step | **open** |  |
+| [D3085](d3085-the-status-hides-why-a-drafter-is-unused.md) | The status does not say why a newly distilled drafter is passed over | **open** |  |
+| [H3260](h3260-a-stopping-stage-refuses-everyone.md) | SIGTERM to a stage with no spare refuses new requests for as long as one stream lasts | **open** |  |
 | [W3207](w3207-fewer-gateways-gave-a-short-total.md) | `relay up` with fewer gateways than before gave a short total | mended | yes |
 | [H3208](h3208-a-totals-memory-grows.md) | A total's memory grows with the requests that keep a row | open |  |
+| [W3300](w3300-dropped-counts-left-no-gap.md) | A front that ended with unsaved counts left no gap | mended |  |
+| [W3301](w3301-old-accounts-after-ctrl-c.md) | After Ctrl-C, an earlier copy of `accounts/` gave a total that was called whole | mended |  |
 | [S3275](s3275-a-witness-called-dead-gateways-first.md) | A restored gateway took a revoked key while a worker that knew was calling dead gateways | mended |  |
 | [T3276](t3276-every-revocation-read-the-keys-file.md) | Every revocation first parsed the whole keys file | mended |  |
 | [H3291](h3291-a-silent-hub-kept-a-sound-model-refused.md) | A sound model was refused at an upgrade while the Hub was silent, and stayed so | a limit |  |

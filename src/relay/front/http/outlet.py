@@ -8,15 +8,20 @@ What must always hold: closing loses no byte that was written, and neither does 
 """
 
 import asyncio
+import fcntl
 import os
 import socket
 import ssl
 import subprocess
+import termios
 import weakref
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
 import structlog
+
+from relay.transport.tcp import TCP_NOTSENT_LOWAT
 
 DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long is dropped.
 # The kernel would take megabytes for a slow reader, and then have no room for an ending.
@@ -32,11 +37,26 @@ def limit_slow_readers(listener: socket.socket) -> None:
     """Every connection that it accepts has the same limits."""
     with suppress(AttributeError, OSError):  # This kernel lacks an option.
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, DEAF_CLIENT_MS)
-        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+        listener.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, KERNEL_UNSENT_BYTES)
+
+
+class _Session(ssl.SSLObject):
+    ciphertext: ssl.MemoryBIO
+    outlet: Callable[[], "Outlet | None"] = staticmethod(lambda: None)  # A weak reference.
+
+    def read(self, *args: Any) -> Any:
+        """Reading makes records too, as in a key update. The transport would send them out of turn."""
+        try:
+            return super().read(*args)
+        finally:
+            if self.ciphertext.pending and (outlet := self.outlet()):
+                outlet.send(self.ciphertext.read())
 
 
 class OutletContext(ssl.SSLContext):
     """Its sessions have their `ciphertext`, so that an outlet can take it."""
+
+    sslobject_class = _Session
 
     def wrap_bio(self, incoming: ssl.MemoryBIO, outgoing: ssl.MemoryBIO, *args: Any, **named: Any) -> Any:
         session: Any = super().wrap_bio(incoming, outgoing, *args, **named)
@@ -51,6 +71,8 @@ class Outlet(asyncio.Transport):
         self._transport, self._loop = transport, asyncio.get_running_loop()
         self._protocol = weakref.proxy(protocol)  # It refers to us, and a cycle would wait for the collector.
         self._tls = transport.get_extra_info("ssl_object")
+        if self._tls:
+            self._tls.outlet = weakref.ref(self)
         self._descriptor: int = transport.get_extra_info("socket").fileno()  # Ours until it is closing.
         self._watched: int | None = (
             None  # A copy of that, since the loop lets only a transport watch its own.
@@ -77,6 +99,15 @@ class Outlet(asyncio.Transport):
         unreadable = TLS_RECORD_BYTES if self._tls and self._unsent else 0  # A part of a record is of no use.
         return len(self._unsent) + unreadable
 
+    def is_on_its_way(self) -> bool:
+        """Whether the kernel holds bytes that the client has yet to acknowledge."""
+        if self._transport.is_closing():
+            return False
+        try:
+            return any(fcntl.ioctl(self._descriptor, termios.TIOCOUTQ, bytes(4)))
+        except OSError:  # This kernel does not say.
+            return False
+
     def write(self, data: bytes | bytearray | memoryview) -> None:
         if self.is_closing() or not data:
             return
@@ -86,6 +117,12 @@ class Outlet(asyncio.Transport):
             except ssl.SSLError:
                 return self.abort()
             data = self._tls.ciphertext.read()
+        self.send(data)
+
+    def send(self, data: bytes | bytearray | memoryview) -> None:
+        """As it is, after all that waits."""
+        if self.is_closing():
+            return
         sent_bytes = 0 if self._unsent else self._give_to_kernel(data)
         if sent_bytes < len(data):
             self._unsent += data[sent_bytes:]
@@ -142,8 +179,17 @@ class Outlet(asyncio.Transport):
         else:
             self._stop_watching()
             if self._is_closing:
-                self._transport.close()
+                self._close_once_received()
         self._tell_protocol()
+
+    def _close_once_received(self) -> None:
+        """A closed socket drops what it still holds if the client sends anything, such as a next request."""
+        if not self._is_leaving and self.is_on_its_way():
+            with suppress(OSError), self.get_extra_info("socket").dup() as connection:
+                connection.shutdown(socket.SHUT_WR)  # It fails if the client has gone.
+                self._loop.call_later(RETRY_S, self._flush)
+                return
+        self._transport.close()
 
     def _tell_protocol(self) -> None:
         must_wait = bool(self._unsent) and not self._is_leaving
@@ -173,7 +219,7 @@ class Outlet(asyncio.Transport):
         """The kernel takes what it has room for, and a `cat` that outlives us sends the rest."""
         rest, self._unsent = self._unsent, bytearray()
         # A size that we set may be less than the one that the kernel chose, so that one is filled first.
-        for option in (socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT), (socket.SOL_SOCKET, socket.SO_SNDBUF):
+        for option in (socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT), (socket.SOL_SOCKET, socket.SO_SNDBUF):
             with suppress(OSError):
                 self.get_extra_info("socket").setsockopt(*option, _MOST)
             del rest[: self._give_to_kernel(rest)]
