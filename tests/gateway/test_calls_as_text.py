@@ -8,7 +8,7 @@ from relay.grammar.calls.formats import MARKS, CallFormat
 from tests.gateway.calls import BARE, NUMBER, TAGGED, TEMPLATES, TEXT, tool, written
 from tests.gateway.conversations import HELLO, parse
 from tests.gateway.families import tagged as tagged
-from tests.gateway.test_quoted_tags import gateway_with as gateway_with
+from tests.gateway.quoting import gateway_with as gateway_with
 
 TOOLS = [tool("f", properties={"p": TEXT, "n": NUMBER})]
 ARGUMENTS = [{"p": "12", "n": 1}, {"p": "b", "n": 2}]

@@ -1,7 +1,6 @@
 """Where a tag has a token, ordinary tokens that spell it are text: in the parser, and under every grammar."""
 
 import json
-from functools import cache
 from itertools import takewhile
 
 import numpy as np
@@ -11,11 +10,13 @@ from relay.front.prompt.served_model import ServedModel
 from relay.grammar.calls.formats import MARKS, THOUGHTS, CallFormat, around_thought
 from relay.grammar.interface import unpack_mask
 from relay.model.token_bytes import TAGS
-from tests.gateway.calls import BARE, TAGGED, TEMPLATES, TEXT, XML, tool, written
+from tests.gateway.calls import BARE, TAGGED, TEMPLATES, XML, tool, written
 from tests.gateway.conversations import HELLO, grammar_of, parse
 from tests.gateway.driving import decoded
 from tests.gateway.families import FOLDER
 from tests.gateway.families import tagged as tagged
+from tests.gateway.quoting import Quote, opening, tokens_of, tools
+from tests.gateway.quoting import gateway_with as gateway_with
 from tests.gateway.scripted import END, ScriptedGateway
 
 HARMONY = CallFormat.HARMONY
@@ -41,30 +42,6 @@ ANSWERS = {
     "strict tool": {"tools": [tool("f", True)]},
     "regex or tool": {"guided_regex": r"\[\d\]", "tools": [tool("f")]},
 }
-
-
-class Quote(str):
-    """Text whose tags the model spells in ordinary tokens."""
-
-
-@pytest.fixture(scope="module")
-def gateway_with(tagged, tmp_path_factory):
-    @cache
-    def gateway(template: str) -> ScriptedGateway:
-        (file := tmp_path_factory.mktemp("template") / "template").write_text(template)
-        return ScriptedGateway(ServedModel(tagged, template=file))
-
-    return gateway
-
-
-def tokens_of(model: ServedModel, *parts: str) -> list[int]:
-    texts = (model.escaped(str(each)) if isinstance(each, Quote) else each for each in parts)
-    return [*(token for text in texts for token in model.encode(text)), END]
-
-
-def opening(gateway: ScriptedGateway, fields: dict) -> str:
-    """What ends a thought that the template has opened."""
-    return "</think>\n\n" * (parse(gateway.model, **fields).syntax.reasoning == "open")
 
 
 def in_answer(form: CallFormat) -> str:
@@ -106,10 +83,6 @@ def reply_to(gateway: ScriptedGateway, parts: list[str], **fields) -> tuple[str,
         text,
         [json.loads(each["function"]["arguments"]) for each in message.get("tool_calls", ())],
     )
-
-
-def tools(is_strict: bool, schema: dict = TEXT) -> dict:
-    return {"tools": [tool("f", is_strict, properties={"p": schema}, required=["p"])]}
 
 
 @MARKED

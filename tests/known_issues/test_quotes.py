@@ -8,8 +8,8 @@ from relay.grammar.calls.formats import CallFormat
 from tests.gateway.calls import TAGGED, TEMPLATES, XML, written
 from tests.gateway.conversations import HELLO, grammar_of
 from tests.gateway.families import tagged as tagged
-from tests.gateway.test_quoted_tags import Quote, opening, tokens_of, tools
-from tests.gateway.test_quoted_tags import gateway_with as gateway_with
+from tests.gateway.quoting import Quote, opening, tokens_of, tools
+from tests.gateway.quoting import gateway_with as gateway_with
 from tests.known_issues.marks import known_issue
 
 
