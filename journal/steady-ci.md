@@ -45,3 +45,5 @@ The first whole run, at `4ec4ce96`, shared its 32 cores with eight other jobs. T
 | `test_a_resume_is_billed_by_itself_as_its_usage_says` | The bills were right, but a line never joined its sum | Inferred: a false alarm moved a report to a second coordinator, after which a line stays by design. Its logs were lost |
 
 None of these tests was changed. Two earlier failures of the quick tests were plain mistakes in new code: a missing `omit_defaults`, and an import of a deleted function.
+
+The 2,486 untimed tests then ran at `7896f826`, and none failed.

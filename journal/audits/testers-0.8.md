@@ -20,6 +20,7 @@ Each group of fixes then had a tester who had written none of it, for about 30 m
 |---|---|
 | Usage | W3300, W3301 |
 | Replies and proxies | W3285, W3286, W3287 |
+| Those three fixes | S3310, W3311, W3312 |
 | Tags | W3280, W3281, W3282 |
 | Models | W3290, H3291 |
 | Moving streams | H3295, H3296 |
@@ -37,7 +38,8 @@ Each group of fixes then had a tester who had written none of it, for about 30 m
 - A bill was 560 of 157,780 tokens short after fronts were killed, which the manual allows.
 - Restoring only `accounts/` after a gateway was killed can give a short total in silence. After Ctrl-C it no longer does (W3301).
 - A container or systemd kills the process that sends the rest of a very large reply after its front has gone (H392).
-- A client that sends more after Ctrl-C may lose its ending, and pipelining over 32 KiB aborts the reply in progress.
+- A client that sends more after Ctrl-C may lose its ending.
+- A slow `openssl s_client` that asks for new keys under `Connection: close` dies of a broken pipe before it has read all that its kernel holds, and is billed in full (4 of 4).
 - With keys' norms whose gain is 30, the 8-bit cache was off by 8.4% in a synthetic model, against 1.3% at 16 bits.
 - A `resume` of a finished answer is billed, and meets no limit.
 - An upgrade by two clusters carries over no revocations.

@@ -253,9 +253,9 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [W3010](w3010-long-names-were-merged.md) | Long `user_id`s shared a tenant | mended | yes |
 | [W2100](w2100-text-kept-an-early-fingerprint.md) | A stream that waited for its first ring had the wrong fingerprint on most of its text | mended |  |
 | [W3220](w3220-an-echo-met-no-limit.md) | `echo` with `max_tokens: 0` was billed, but met no limit | mended | yes |
-| [W3285](w3285-a-key-update-broke-a-lagging-reply.md) | A client's TLS key updates broke a reply that lagged | mended |  |
-| [W3286](w3286-a-next-request-reset-a-reply.md) | A pipelined request made the kernel drop a slow reader's last bytes | mended |  |
-| [W3287](w3287-a-drain-left-its-last-bytes-in-the-kernel.md) | After SIGTERM, a container's network took a slow reader's last bytes with it | mended |  |
+| [W3285](w3285-a-key-update-broke-a-lagging-reply.md) | A client's TLS key updates broke a reply that lagged | mended | yes |
+| [W3286](w3286-a-next-request-reset-a-reply.md) | A pipelined request made the kernel drop a slow reader's last bytes | mended | yes |
+| [W3287](w3287-a-drain-left-its-last-bytes-in-the-kernel.md) | After SIGTERM, a container's network took a slow reader's last bytes with it | mended | yes |
 | [W3270](w3270-no-answer-after-a-result.md) | With thinking on, SmolLM3 gave no answer after a tool's result | mended |  |
 | [W2101](w2101-a-limit-set-again-missed-open-streams.md) | A limit that was lifted and set again missed open streams for up to ten seconds | mended |  |
 | [W2120](w2120-biases-were-checked-only-at-start-up.md) | Only start-up kept large biases from the 8-bit KV cache | mended |  |
@@ -711,3 +711,6 @@ promises of **T**ime, and the **D**ocuments. A bug is *a limit* if what is left 
 | [S3275](s3275-a-witness-called-dead-gateways-first.md) | A restored gateway took a revoked key while a worker that knew was calling dead gateways | mended |  |
 | [T3276](t3276-every-revocation-read-the-keys-file.md) | Every revocation first parsed the whole keys file | mended |  |
 | [H3291](h3291-a-silent-hub-kept-a-sound-model-refused.md) | A sound model was refused at an upgrade while the Hub was silent, and stayed so | a limit |  |
+| [S3310](s3310-closing-connections-had-no-cap.md) | Callers with no key could keep a front busy with closing connections | mended |  |
+| [W3311](w3311-a-drain-forgot-a-reply.md) | A drain forgot a reply once its client sent a next request | mended |  |
+| [W3312](w3312-a-large-pipelined-request-cut-a-reply.md) | A pipelined request of over 32 KiB cut the reply before it | mended |  |

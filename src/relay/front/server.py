@@ -185,7 +185,7 @@ class _Server(uvicorn.Server):
         """Waits for those that are open now. A reply outlasts its streams if its client is slow."""
         owed = [(each, each.cycle) for each in self._connections]
         deadline_s = time.monotonic() + limit_s
-        while any(each.is_delivering(cycle) for each, cycle in owed):
+        while owed := [(each, cycle) for each, cycle in owed if each.is_delivering(cycle)]:
             if time.monotonic() >= deadline_s:
                 return
             await asyncio.sleep(DRAIN_POLL_S)

@@ -21,7 +21,7 @@ MAX_HEADERS = 128
 MAX_HEAD_S = 10.0  # From a request's first byte to the end of its headers.
 MAX_BODY_PIECES = 16_384  # Each is a call into Python, and a chunked body can make one of every six bytes.
 IDLE_S = 75  # Longer than clients keep a connection, so that we do not close it as they reuse it.
-MAX_IDLE_CONNECTIONS = 2048  # Those without a whole request. Beyond this the oldest is closed.
+MAX_IDLE_CONNECTIONS = 2048  # Those without a whole request, or closing. Beyond this the oldest goes.
 FEED_BYTES = 8 * 2**10  # The limits are checked after each such slice of what has arrived.
 NO_PROXY = ApiError(400, "invalid_http", "This is no proxy.")
 
@@ -51,7 +51,7 @@ class BoundedConnection(HttpToolsProtocol):
 
     def is_delivering(self, cycle: RequestResponseCycle | None) -> bool:
         """Whether some has yet to reach the client. A container's network ends with its last process."""
-        return self.is_sending(cycle) or (cycle is self.cycle and self.transport.is_on_its_way())
+        return self.is_sending(cycle) or self.transport.is_on_its_way()
 
     def connection_made(self, transport: asyncio.Transport) -> None:  # type: ignore[override]
         super().connection_made(Outlet(transport, self))
@@ -64,12 +64,11 @@ class BoundedConnection(HttpToolsProtocol):
 
     def data_received(self, data: bytes | memoryview) -> None:
         start = 0
-        while start < len(data) and not self.transport.is_closing():
+        while start < len(data) and not (self._is_pipelined or self.transport.is_closing()):
             piece = data[start : start + min(FEED_BYTES, MAX_HEAD_BYTES - self._head_bytes)]
             start += len(piece)
             self._head_bytes += len(piece)
-            if not self._is_pipelined:
-                self._feed(piece)
+            self._feed(piece)
             if self._head_bytes >= MAX_HEAD_BYTES or len(self.headers or ()) > MAX_HEADERS:
                 limits = f"A request may have {MAX_HEADERS} headers, of {MAX_HEAD_BYTES} bytes in all."
                 self._refuse(ApiError(431, "headers_too_large", limits))
@@ -134,22 +133,22 @@ class BoundedConnection(HttpToolsProtocol):
 
     def _await_head_if_idle(self) -> None:
         """Unlike uvicorn's timer, this one begins once the reply is sent, and no trickle puts it off."""
-        if not (self.transport.is_closing() or self.is_sending(self.cycle) or self in self._idle):
+        if self in self.connections and not (self.is_sending(self.cycle) or self in self._idle):
             self._await_head(IDLE_S)
 
     def _await_head(self, limit_s: float) -> None:
         self._stop_waiting()
-        self._idle[self] = self.loop.call_later(limit_s, self._drop)
+        self._idle[self] = self.loop.call_later(limit_s, self.transport.close)
         if len(self._idle) > MAX_IDLE_CONNECTIONS:
-            next(iter(self._idle))._drop()
+            next(iter(self._idle))._evict()
 
     def _stop_waiting(self) -> None:
         if timer := self._idle.pop(self, None):
             timer.cancel()
 
-    def _drop(self) -> None:
+    def _evict(self) -> None:
         self._stop_waiting()
-        self.transport.close()
+        self.transport.evict()
 
     def _refuse(self, error: ApiError) -> None:
         if self.transport.is_closing():

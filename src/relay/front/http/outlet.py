@@ -27,7 +27,7 @@ DEAF_CLIENT_MS = 120_000  # A client that takes none of its reply for this long 
 # The kernel would take megabytes for a slow reader, and then have no room for an ending.
 KERNEL_UNSENT_BYTES = 64 * 2**10
 TLS_RECORD_BYTES = 16 * 2**10
-RETRY_S = 0.05
+RETRY_S, LONGEST_LOOK_S = 0.05, 5.0
 _MOST = 2**31 - 1  # Of a socket's option. The kernel lowers it to what it allows.
 
 log = structlog.get_logger()
@@ -79,6 +79,7 @@ class Outlet(asyncio.Transport):
         )
         self._unsent = bytearray()
         self._is_closing = self._is_leaving = False
+        self._may_linger, self._look_s = True, RETRY_S  # Once it is closing.
         self.is_clear = asyncio.Event()  # No byte waits, or none is waited for.
         self.is_clear.set()
 
@@ -143,6 +144,11 @@ class Outlet(asyncio.Transport):
         self._is_closing = True
         self._flush()
 
+    def evict(self) -> None:
+        """Close, and free the descriptor once the kernel has all. The kernel goes on sending that."""
+        self._may_linger = False
+        self.close()
+
     def abort(self) -> None:
         self._transport.abort()
         self.on_lost()
@@ -154,7 +160,7 @@ class Outlet(asyncio.Transport):
 
     def leave(self) -> None:
         """The process is about to exit, so from now on nothing waits for the client."""
-        self._is_leaving = True
+        self._is_leaving, self._may_linger = True, False
         self._flush()
 
     def _give_to_kernel(self, data: bytes | bytearray | memoryview) -> int:
@@ -184,10 +190,11 @@ class Outlet(asyncio.Transport):
 
     def _close_once_received(self) -> None:
         """A closed socket drops what it still holds if the client sends anything, such as a next request."""
-        if not self._is_leaving and self.is_on_its_way():
+        if self._may_linger and self.is_on_its_way():
             with suppress(OSError), self.get_extra_info("socket").dup() as connection:
                 connection.shutdown(socket.SHUT_WR)  # It fails if the client has gone.
-                self._loop.call_later(RETRY_S, self._flush)
+                self._loop.call_later(self._look_s, self._flush)
+                self._look_s = min(2 * self._look_s, LONGEST_LOOK_S)
                 return
         self._transport.close()
 
